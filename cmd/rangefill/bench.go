@@ -18,7 +18,7 @@ import (
 
 func newBenchCommand() *cobra.Command {
 	return makeBenchCommand(&cobra.Command{
-		Use:   "bench --scenario calm|live|churn|chaos --rows N",
+		Use:   "bench --scenario calm|live|churn|chaos|production --rows N",
 		Short: "Start a cluster, load a table, build an index, verify it and report",
 		Long: `Start a temporary cluster, load shop.orders, time CREATE INDEX, verify the index and report.
 
@@ -27,7 +27,11 @@ func newBenchCommand() *cobra.Command {
   churn  plus splits, merges, replica moves and leader transfers, which continue during the baseline
   chaos  plus a worker killed in the scan, the owner killed, a worker paused past its lease in the
          ingest, and a store killed. A killed node is restarted after 1 s. Below 10 million rows, the
-         build is slowed to one second per phase so that the faults can hit it.`,
+         build is slowed to one second per phase so that the faults can hit it.
+
+  production  live with --schema production --state aged, whose traffic "workload run --help" describes. A
+         unique index on long text is built afterwards. A store is killed in its scan, and again in
+         its baseline. The defaults become --rows 1000000 --ranges 0 --write-rate 500.`,
 		Example: `  rangefill bench --scenario calm --rows 100000000
   rangefill bench --scenario chaos --rows 10000000 --json`,
 	}, bench.Options{
@@ -40,10 +44,13 @@ func newBenchCommand() *cobra.Command {
 // makeBenchCommand completes command, with the values in options as the defaults of its flags.
 func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Command {
 	flags := command.Flags()
-	flags.StringVar((*string)(&options.Scenario), "scenario", string(options.Scenario), "calm, live, churn or chaos")
+	flags.StringVar((*string)(&options.Scenario), "scenario", string(options.Scenario), "calm, live, churn, chaos or production")
 	addDatasetFlags(command, &options.Dataset, &options.RangeCount, &options.TableState)
 	addMixFlags(command, &options.Mix)
+	addHotRowFlag(command, &options.HotRowRate)
 	addClusterSizeFlags(command, &options.Cluster)
+	flags.StringVar(&options.Cluster.BinaryPath, "node-binary", "", "the rangefill binary that the nodes run, such as another release (default: this one)")
+	flags.BoolVar(&options.IsTextBuildFaultless, "no-store-fault", false, "kill no store in the second build of the production scenario")
 	flags.StringVar(&options.Cluster.Directory, "dir", "", "parent of the temporary cluster directory (default: $TMPDIR)")
 	flags.Float64Var(&options.WriteRate, "write-rate", options.WriteRate, "writes per second")
 	flags.Float64Var(&options.ReadRate, "read-rate", options.ReadRate, "reads per second")
@@ -61,10 +68,15 @@ func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Comm
 		if !slices.Contains(bench.Scenarios, options.Scenario) {
 			return newUsageError("--scenario=%q must be one of %q", options.Scenario, bench.Scenarios)
 		}
+		if options.Scenario == bench.Production {
+			if err := applyProductionDefaults(command, &options); err != nil {
+				return err
+			}
+		}
 		if options.WriteRate+options.ReadRate == 0 || options.ChurnRate == 0 {
 			return newUsageError("--churn-rate, and --write-rate or --read-rate, must be positive; a lower --scenario omits them")
 		}
-		if options.TableState == workload.AgedState && (options.IsRedated || options.RewriteCount > 0) {
+		if options.TableState.IsAged() && (options.IsRedated || options.RewriteCount > 0) {
 			return newUsageError("--redate and --rewrites require --state=loaded or --state=inserted")
 		}
 		if err := errors.Join(options.Dataset.Validate(), options.TableState.Validate()); err != nil {
@@ -82,9 +94,30 @@ func makeBenchCommand(command *cobra.Command, options bench.Options) *cobra.Comm
 	return addJSONFlag(command)
 }
 
+func applyProductionDefaults(command *cobra.Command, options *bench.Options) (err error) {
+	defaults := map[string]string{"schema": string(workload.ProductionSchema), "state": string(workload.AgedState), "rows": "1000000", "ranges": "0", "write-rate": "500"}
+	for name, value := range defaults {
+		if !command.Flags().Changed(name) {
+			err = errors.Join(err, command.Flags().Set(name, value))
+		}
+	}
+	if options.Dataset.Schema != workload.ProductionSchema || options.Alteration != "" {
+		return newUsageError("--scenario=production requires --schema=production, and excludes --alter")
+	}
+	return err
+}
+
 func printBenchReport(output io.Writer, report *bench.Report) {
 	fmt.Fprintf(output, "\nScenario\t%s, seed %d, %d stores, %d workers, %d cores\n", report.Scenario, report.Seed, report.StoreCount, report.WorkerCount, report.CoreCount)
 	fmt.Fprintf(output, "Table\t%s rows in %s ranges\n", formatCount(report.RowCount), formatCount(report.RangeCount))
+	printBuildReport(output, report)
+	if second := report.TextIndex; second != nil && second.BuildSeconds > 0 {
+		fmt.Fprintf(output, "\nStatement\t%s\n", second.Statement)
+		printBuildReport(output, second)
+	}
+}
+
+func printBuildReport(output io.Writer, report *bench.Report) {
 	fmt.Fprintf(output, "Build\t%.2f s, %s rows/s", report.BuildSeconds, formatCount(int64(report.RowsPerSecond)))
 	if report.RowLimit > 0 {
 		fmt.Fprintf(output, " (limited to %s rows/s per phase)", formatCount(report.RowLimit))
@@ -107,6 +140,13 @@ func printBenchReport(output io.Writer, report *bench.Report) {
 			report.PrecedingTraffic.Reads.P99Milliseconds)
 		fmt.Fprintf(output, format, "Writes", build.Writes.P50Milliseconds, build.Writes.P99Milliseconds, baseline.Writes.P50Milliseconds, baseline.Writes.P99Milliseconds,
 			report.PrecedingTraffic.Writes.P99Milliseconds)
+		for _, class := range workload.Classes {
+			if during, isPresent := build.Classes[class]; isPresent {
+				after := baseline.Classes[class]
+				fmt.Fprintf(output, format, "  "+class, during.P50Milliseconds, during.P99Milliseconds, after.P50Milliseconds, after.P99Milliseconds,
+					report.PrecedingTraffic.Classes[class].P99Milliseconds)
+			}
+		}
 		if report.IsGuardHeld {
 			fmt.Fprintln(output, "Guard\theld: each p99 is within 1.5x or 4 ms of its value with the index public")
 		} else {

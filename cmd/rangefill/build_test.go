@@ -1,6 +1,7 @@
 package main
 
 import (
+	"bytes"
 	"fmt"
 	"net"
 	"os"
@@ -108,6 +109,24 @@ func TestWorkloadVariants(t *testing.T) {
 	runner.run("workload", "init", "--rows", "100")
 	runner.run("sql", "-e", "UPDATE shop.orders SET amount_cents = 0")
 	require.Contains(t, runner.runFailing("workload", "run", "--rate", "100", "--duration", "1m"), workload.ErrWrongResult.Error())
+}
+
+func TestProductionTrafficServesEveryClass(t *testing.T) {
+	runner := newLocalRunner(t, clustertest.Start(t, localcluster.Config{}))
+	runner.run("workload", "init", "--rows", "3000", "--schema", "production", "--keys", "uuid")
+	const countStatement = "SELECT COUNT(*) FROM shop.orders WHERE canceled_at < '2025-01-01'"
+	initialCount, prefix := runner.run("sql", "-e", countStatement), filepath.Join(t.TempDir(), "samples.")
+	traffic := runForJSON[struct{ Total workload.Summary }](runner, "workload", "run", "--rate", "50", "--read-share", "0.5", "--hot-row-rate", "20", "--duration", "3s", "--class-sample-prefix", prefix)
+	require.Equal(t, 1.0, traffic.Total.ServedShare, traffic.Total.LastError)
+	for _, class := range workload.Classes {
+		samples, err := os.ReadFile(prefix + string(class))
+		require.NoError(t, err)
+		require.NotEmpty(t, samples, class)
+		require.EqualValues(t, traffic.Total.Classes[class].ServedCount, bytes.Count(samples, []byte("\n")), class)
+	}
+	require.NotEqual(t, initialCount, runner.run("sql", "-e", countStatement), "expected the purge to delete loaded rows")
+	runner.run("sql", "-e", "UPDATE shop.orders SET carrier_id = 0")
+	require.Contains(t, runner.runFailing("workload", "run", "--rate", "100", "--read-share", "1", "--hot-row-rate", "0", "--duration", "1m"), workload.ErrWrongResult.Error())
 }
 
 var smallBenchArguments = []string{

@@ -27,8 +27,8 @@ func addDatasetFlags(command *cobra.Command, dataset *workload.Dataset, rangeCou
 	flags := command.Flags()
 	flags.Uint64Var(&dataset.RowCount, "rows", dataset.RowCount, "number of rows")
 	flags.IntVar(rangeCount, "ranges", *rangeCount, "number of ranges; 0 = from the table's size")
-	flags.StringVar((*string)(&dataset.Schema), "schema", string(workload.BasicSchema), "basic (5 columns) or freight (62 mixed columns, 3.3 KB per row; traffic reads whole rows)")
-	flags.StringVar((*string)(state), "state", string(workload.LoadedState), "loaded (in bulk), inserted (through SQL) or aged (inserted, then 4 rounds of updates and deletes, each followed by the --gc-retention)")
+	flags.StringVar((*string)(&dataset.Schema), "schema", string(workload.BasicSchema), "basic (5 columns), freight (62 mixed columns, 3.3 KB per row; traffic reads whole rows) or production (freight with 5 indexes and 4 other tables)")
+	flags.StringVar((*string)(state), "state", string(workload.LoadedState), "loaded (in bulk), inserted (through SQL), aged (inserted, then 4 rounds of updates and deletes, each followed by the --gc-retention) or loaded-aged (loaded, then those rounds)")
 	flags.IntVar(&dataset.RowBytes, "row-bytes", 0, "bytes per row; above 36, incompressible padding is added")
 	flags.IntVar(&dataset.PaddingColumnCount, "padding-columns", 1, "number of columns that share the padding; 55 gives 60 columns in all")
 	flags.StringVar((*string)(&dataset.Keys), "keys", string(workload.IntegerKeys), "integer, text (customer_id is an email address) or uuid (id and customer_id are UUIDs)")
@@ -42,6 +42,10 @@ func addMixFlags(command *cobra.Command, mix *workload.Mix) {
 	command.Flags().BoolVar(&mix.HasOnlyUpdates, "updates-only", false, "make every write raise a status")
 	command.Flags().BoolVar(&mix.HasOnlyInserts, "inserts-only", false, "make every write insert a row")
 	command.MarkFlagsMutuallyExclusive("updates-only", "inserts-only")
+}
+
+func addHotRowFlag(command *cobra.Command, rate *float64) {
+	command.Flags().Float64Var(rate, "hot-row-rate", workload.DefaultHotRowRate, "with the production schema, additional updates per second of one row")
 }
 
 func newWorkloadInitCommand() *cobra.Command {
@@ -61,7 +65,7 @@ and created_at rises with jitter. The table must be absent or empty.`,
 		},
 	}, func(command *cobra.Command, client *admin.Client, _ []string) (err error) {
 		startedAt := time.Now()
-		if options.State.IsWrittenBySQL() {
+		if options.State.IsWrittenBySQL() || options.Dataset.Schema == workload.ProductionSchema {
 			if options.Database, err = client.OpenDatabase(command.Context()); err != nil {
 				return err
 			}
@@ -84,7 +88,7 @@ and created_at rises with jitter. The table must be absent or empty.`,
 func newWorkloadRunCommand() *cobra.Command {
 	var options workload.TrafficOptions
 	var rate, readShare float64
-	var samplePath string
+	var samplePath, classSamplePrefix string
 	command := makeClientCommand(&cobra.Command{
 		Use:   "run --rate N --duration D",
 		Short: "Send open-loop reads and writes to shop.orders",
@@ -92,7 +96,15 @@ func newWorkloadRunCommand() *cobra.Command {
 
 Latency is measured from each operation's scheduled time. Of the writes, 50% insert, 20% change
 customer_id, 25% raise status and 5% delete. Reads go by primary key and are checked against the
-loaded rows and the acknowledged writes. Failed operations are counted; a wrong result is exit status 1.`,
+loaded rows and the acknowledged writes. Failed operations are counted; a wrong result is exit status 1.
+
+A table with --schema production gets other traffic, which is reported by class:
+  order_read    half of the reads: a whole row by primary key
+  index_read    the other half: 20 rows of an index range, or one row by a unique index
+  new_order     half of the writes: a transaction of 5 to 9 statements on four tables
+  order_change  the other half: a transaction of 5 statements on three tables
+  purge         10 times per second, from shard 0: deletes the oldest canceled orders
+  hot_row       --hot-row-rate autocommit updates of one row`,
 		Example: "  rangefill workload run --dir /tmp/shop --rate 1000 --duration 30s",
 		PreRunE: func(*cobra.Command, []string) error {
 			if rate <= 0 || readShare > 1 || options.Window < time.Millisecond {
@@ -101,17 +113,33 @@ loaded rows and the acknowledged writes. Failed operations are counted; a wrong 
 			options.ReadRate, options.WriteRate = rate*readShare, rate*(1-readShare)
 			return nil
 		},
-	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
-		if samplePath == "" {
-			return runWorkload(command, client, options)
+	}, func(command *cobra.Command, client *admin.Client, _ []string) (err error) {
+		// The empty class stands for all operations.
+		paths, outputs := map[workload.Class]string{}, map[workload.Class]*bufio.Writer{}
+		if samplePath != "" {
+			paths[""] = samplePath
 		}
-		file, err := os.Create(samplePath)
-		if err != nil {
-			return err
+		for _, class := range workload.Classes {
+			if classSamplePrefix != "" {
+				paths[class] = classSamplePrefix + string(class)
+			}
 		}
-		output := bufio.NewWriter(file)
-		options.OnSample = func(sample workload.Sample) { workload.WriteSample(output, sample) }
-		return errors.Join(runWorkload(command, client, options), output.Flush(), file.Close())
+		for class, path := range paths {
+			file, createErr := os.Create(path)
+			if createErr != nil {
+				return createErr
+			}
+			outputs[class] = bufio.NewWriter(file)
+			defer func() { err = errors.Join(err, outputs[class].Flush(), file.Close()) }()
+		}
+		options.OnSample = func(sample workload.Sample) {
+			for class, output := range outputs {
+				if class == "" || class == sample.Class {
+					workload.WriteSample(output, sample)
+				}
+			}
+		}
+		return runWorkload(command, client, options)
 	})
 	flags := command.Flags()
 	flags.Float64Var(&rate, "rate", 0, "operations per second, summed over all shards")
@@ -122,6 +150,8 @@ loaded rows and the acknowledged writes. Failed operations are counted; a wrong 
 	flags.IntVar(&options.ConnectionCount, "connections", 0, "connections for reads, and as many for writes (default: from the rate)")
 	flags.Var(&options.Shard, "shard", "send one part of the rate, such as 2/8")
 	flags.StringVar(&samplePath, "sample-file", "", "file for one line per operation: scheduled Unix ms, latency in us, is a write, was served")
+	flags.StringVar(&classSamplePrefix, "class-sample-prefix", "", "write such a file for each class of the production traffic, at this path followed by the class's name")
+	addHotRowFlag(command, &options.HotRowRate)
 	addMixFlags(command, &options.Mix)
 	addSeedFlag(command, &options.Seed)
 	return addJSONFlag(command)
@@ -164,7 +194,15 @@ func runWorkload(command *cobra.Command, client *admin.Client, options workload.
 	if err == nil && report.Total.ServedShare == 0 {
 		err = fmt.Errorf("no operation was served: %s", report.Total.LastError)
 	}
-	return errors.Join(err, printReport(command, report, func(output io.Writer) { printTrafficSummary(output, "total", report.Total) }))
+	return errors.Join(err, printReport(command, report, func(output io.Writer) {
+		printTrafficSummary(output, "total", report.Total)
+		for _, class := range workload.Classes {
+			if latency, isPresent := report.Total.Classes[class]; isPresent {
+				fmt.Fprintf(output, "%-12s %9d served, %d failed; p50 %.2f, p99 %.2f, max %.1f\n", class,
+					latency.ServedCount, latency.FailedCount, latency.P50Milliseconds, latency.P99Milliseconds, latency.MaxMilliseconds)
+			}
+		}
+	}))
 }
 
 func printTrafficSummary(output io.Writer, label string, summary workload.Summary) {

@@ -29,7 +29,7 @@ import (
 	"rangefill/internal/tools/workload"
 )
 
-// Scenario selects what happens during the build. Each includes the ones before it.
+// Scenario selects what happens during the build. Up to Chaos, each includes the ones before it.
 type Scenario string
 
 // The scenarios.
@@ -42,12 +42,17 @@ const (
 	Churn Scenario = "churn"
 	// Chaos adds three crashes and a pause.
 	Chaos Scenario = "chaos"
+	// Production is Live with workload.ProductionSchema, followed by the build of a unique index on long text.
+	Production Scenario = "production"
 )
 
-// Scenarios lists the scenarios in ascending order.
-var Scenarios = []Scenario{Calm, Live, Churn, Chaos}
+// Scenarios lists the scenarios.
+var Scenarios = []Scenario{Calm, Live, Churn, Chaos, Production}
 
 func (scenario Scenario) includesScenario(other Scenario) bool {
+	if scenario == Production {
+		scenario = Live
+	}
 	return slices.Index(Scenarios, scenario) >= slices.Index(Scenarios, other)
 }
 
@@ -75,11 +80,15 @@ type Options struct {
 	Mix         workload.Mix
 	// IndexDefinitions, such as "UNIQUE (status, id)", replace the standard index.
 	IndexDefinitions []string
+	indexNamePrefix  string
 	// Alteration, unless empty, holds the clauses of an ALTER TABLE that is timed instead. The indexes are built first.
 	Alteration string
 	// Cluster.Directory is the parent of the temporary cluster directory. Empty = the system's.
 	Cluster                        localcluster.Config
 	WriteRate, ReadRate, ChurnRate float64
+	HotRowRate                     float64
+	// IsTextBuildFaultless keeps Production from killing a store during its second build and that build's baseline.
+	IsTextBuildFaultless bool
 	// BaselineDuration is the length of the latency measurement with the index public.
 	BaselineDuration time.Duration
 	// RowLimit is index_build_max_rows_per_second. 0 = none.
@@ -99,11 +108,14 @@ type run struct {
 	// fail ends the run with a cause.
 	fail                context.CancelCauseFunc
 	churnOperationCount atomic.Uint64
+	// lastEarlierJobID is that of the newest job before the timed statement.
+	lastEarlierJobID uint64
 
 	// mutex guards the fields below while background tasks run, and serializes the callbacks.
-	mutex   sync.Mutex
-	report  Report
-	samples workload.SampleLog
+	mutex sync.Mutex
+	// report is that of the current build, and firstReport the one that Run returns.
+	report, firstReport *Report
+	samples             workload.SampleLog
 	// killedNodes holds the nodes that are down on purpose.
 	killedNodes map[string]bool
 }
@@ -124,6 +136,7 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	}
 	options.Cluster.IsAttached = true
 	run := &run{Options: options, startedAt: time.Now(), report: makeReport(options), killedNodes: map[string]bool{}}
+	run.firstReport = run.report
 	isInterrupted := func() bool { return ctx.Err() != nil }
 	defer func() { err = errors.Join(err, run.cleanUp(err != nil && !isInterrupted())) }()
 	if run.cluster, err = localcluster.Start(ctx, options.Cluster); err != nil {
@@ -141,10 +154,10 @@ func Run(ctx context.Context, options Options) (report *Report, err error) {
 	stopWatching := run.startTask(runContext, run.watchProcesses)
 	err = run.measureScenario(runContext)
 	stopWatching()
-	if err = cmp.Or(context.Cause(runContext), err); run.report.BuildSeconds == 0 {
+	if err = cmp.Or(context.Cause(runContext), err); run.firstReport.BuildSeconds == 0 {
 		return nil, err
 	}
-	return &run.report, err
+	return run.firstReport, err
 }
 
 func (run *run) cleanUp(hasFailed bool) error {
@@ -207,7 +220,7 @@ func (run *run) logEvent(format string, arguments ...any) {
 	event := Event{Seconds: time.Since(run.startedAt).Seconds(), Message: fmt.Sprintf(format, arguments...)}
 	run.mutex.Lock()
 	defer run.mutex.Unlock()
-	run.report.Events = append(run.report.Events, event)
+	run.firstReport.Events = append(run.firstReport.Events, event)
 	if run.OnEvent != nil {
 		run.OnEvent(event)
 	}
@@ -235,37 +248,65 @@ func (run *run) measureScenario(ctx context.Context) error {
 			return err
 		}
 	}
+	// The samples are complete only once the traffic has stopped.
+	defer func() {
+		stopTraffic()
+		for report := run.firstReport; report != nil && !report.baseline.end.IsZero(); report = report.TextIndex {
+			report.addLatencies(&run.samples)
+		}
+	}()
+	if err := run.measureBuild(ctx, stopChurn); err != nil || run.Scenario != Production {
+		return err
+	}
+	return run.measureTextBuild(ctx)
+}
+
+// measureBuild times the statement, measures its baseline, calls beforeVerification and verifies the indexes.
+func (run *run) measureBuild(ctx context.Context, beforeVerification func()) (err error) {
 	injector := newInjector(run)
-	build, err := run.buildIndex(ctx, injector)
+	initialRowCount, err := countServedRows(ctx, run.cluster)
 	if err != nil {
 		return err
 	}
-	if run.Scenario != Chaos {
+	if run.report.build, err = run.buildIndex(ctx, injector); err != nil {
+		return err
+	}
+	if run.report.CrashCount == 0 {
 		if run.report.ServedRowCount, err = countServedRows(ctx, run.cluster); err != nil {
 			return err
 		}
+		run.report.ServedRowCount -= initialRowCount
 	}
-	var baseline interval
-	var baselineUsage usage
 	if run.Scenario.includesScenario(Live) {
-		run.logEvent("measuring the baseline latency for %s, with the index public", run.BaselineDuration)
-		baseline.start = time.Now().Add(baselineDelay)
-		baseline.end = baseline.start.Add(run.BaselineDuration)
-		_ = concurrency.Sleep(ctx, concurrency.System, baselineDelay)
-		tracker := newUsageTracker(run.cluster)
-		if err := concurrency.Sleep(ctx, concurrency.System, time.Until(baseline.end)); err != nil {
+		if err := run.measureBaseline(ctx, injector); err != nil {
 			return err
 		}
-		baselineUsage = tracker.measureUsage()
 	}
-	stopChurn()
-	err = errors.Join(run.verifyIndexes(ctx), injector.checkComplete())
-	stopTraffic()
-	if run.Scenario.includesScenario(Live) {
-		run.report.addLatencies(&run.samples, build, baseline)
-		run.report.addStatementCost(baselineUsage)
+	beforeVerification()
+	return errors.Join(run.verifyIndexes(ctx), injector.checkComplete())
+}
+
+func (run *run) measureBaseline(ctx context.Context, injector *injector) error {
+	duration := run.BaselineDuration
+	if run.isStoreFaultRepeated() {
+		duration = run.report.build.end.Sub(run.report.build.start)
 	}
-	return err
+	run.logEvent("measuring the baseline latency for %s, with the index public", duration.Round(time.Millisecond))
+	if err := concurrency.Sleep(ctx, concurrency.System, baselineDelay); err != nil {
+		return err
+	}
+	start, tracker := time.Now(), newUsageTracker(run.cluster)
+	if run.isStoreFaultRepeated() {
+		defer injector.recovering.Wait()
+		if err := injector.repeatStoreFault(ctx); err != nil {
+			return err
+		}
+	}
+	if err := concurrency.Sleep(ctx, concurrency.System, time.Until(start.Add(duration))); err != nil {
+		return err
+	}
+	run.report.baseline, run.report.baselineUsage = interval{start, start.Add(duration)}, tracker.measureUsage()
+	return nil
 }
 
 func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
@@ -275,7 +316,7 @@ func (run *run) sendTraffic(ctx context.Context, onStart func()) error {
 	}
 	defer database.Close()
 	_, err = workload.RunTraffic(ctx, database, workload.TrafficOptions{
-		Dataset: &run.Dataset, WriteRate: run.WriteRate, ReadRate: run.ReadRate, Mix: run.Mix, Seed: run.Dataset.Seed,
+		Dataset: &run.Dataset, WriteRate: run.WriteRate, ReadRate: run.ReadRate, HotRowRate: run.HotRowRate, Mix: run.Mix, Seed: run.Dataset.Seed,
 		OnStart: func() {
 			run.logEvent("sending %g writes/s and %g reads/s", run.WriteRate, run.ReadRate)
 			onStart()

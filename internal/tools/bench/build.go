@@ -29,11 +29,19 @@ func (run *run) buildIndex(ctx context.Context, injector *injector) (build inter
 		return build, err
 	}
 	defer injector.recovering.Wait()
+	earlierJobs, err := run.client.Jobs.ListStatuses(ctx)
+	if err != nil {
+		return build, err
+	}
+	for _, job := range earlierJobs {
+		run.lastEarlierJobID = job.ID
+	}
 	statement := run.formatStatement()
 	run.logEvent("%s", statement)
 	run.usage = newUsageTracker(run.cluster)
 	initialChurnCount := run.churnOperationCount.Load()
 	build.start = time.Now()
+	injector.buildStart = build.start
 	monitor := &monitor{run: run, injector: injector, buildStart: build.start, phase: "plan", phaseStart: build.start}
 	runContext := ctx
 	stopMonitor := run.startTask(ctx, func(ctx context.Context) error { return monitor.pollJob(ctx, runContext) })
@@ -79,13 +87,12 @@ func (run *run) buildUntimed(ctx context.Context) error {
 // getJob returns nil until the build has been submitted.
 func (run *run) getJob(ctx context.Context) (*queue.JobStatus, error) {
 	jobs, err := run.client.Jobs.ListStatuses(ctx)
-	if run.Alteration != "" {
-		jobs = jobs[min(len(jobs), 1):]
+	for _, job := range jobs {
+		if job.ID > run.lastEarlierJobID {
+			return job, nil
+		}
 	}
-	if len(jobs) == 0 {
-		return nil, err
-	}
-	return jobs[0], nil
+	return nil, err
 }
 
 // monitor follows the build: it records phases and the timeline, and triggers the faults.

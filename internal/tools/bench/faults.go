@@ -32,6 +32,9 @@ type injector struct {
 	*run
 	pendingFaults []fault
 	recovering    sync.WaitGroup
+	buildStart    time.Time
+	// storeFaultDelay is the time from buildStart to the death of a store.
+	storeFaultDelay time.Duration
 }
 
 func newInjector(run *run) *injector {
@@ -43,6 +46,9 @@ func newInjector(run *run) *injector {
 			{"pause a worker in the ingest", injector.pauseIngestingWorker},
 			{"kill a store", injector.killStore},
 		}
+	}
+	if run.isStoreFaultRepeated() {
+		injector.pendingFaults = []fault{{"kill a store", injector.killStoreInScan}}
 	}
 	return injector
 }
@@ -129,8 +135,12 @@ func (injector *injector) killOwner(ctx context.Context, _ *queue.JobStatus) (bo
 }
 
 func (injector *injector) killStore(ctx context.Context, _ *queue.JobStatus) (bool, error) {
+	return true, injector.killAndRestart(ctx, injector.chooseStore(), "during the ingest")
+}
+
+func (injector *injector) chooseStore() (name string) {
 	stores := injector.cluster.GetNodes(node.RoleStore)
-	return true, injector.killAndRestart(ctx, stores[injector.Dataset.Seed%uint64(len(stores))].Name, "during the ingest")
+	return stores[injector.Dataset.Seed%uint64(len(stores))].Name
 }
 
 func (injector *injector) pauseIngestingWorker(ctx context.Context, job *queue.JobStatus) (bool, error) {

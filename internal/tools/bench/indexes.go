@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"net/http"
@@ -23,7 +24,7 @@ func (options Options) getIndexNames() []string {
 	}
 	names := make([]string, len(options.IndexDefinitions))
 	for position := range names {
-		names[position] = fmt.Sprint("index_", position+1)
+		names[position] = fmt.Sprint(cmp.Or(options.indexNamePrefix, "index_"), position+1)
 	}
 	return names
 }

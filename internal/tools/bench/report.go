@@ -29,8 +29,8 @@ type Report struct {
 	TableState   workload.TableState `json:"table_state,omitempty"`
 	// StoredBytes is the size of the files of all stores before the build.
 	StoredBytes uint64 `json:"stored_bytes"`
-	// ServedRowCount is the number of rows that the stores sent to the build. Chaos omits it, because
-	// a crash resets a store's counter.
+	// ServedRowCount is the number of rows that the stores sent to the build. It is omitted after
+	// a crash, which resets a store's counter.
 	ServedRowCount uint64 `json:"served_row_count,omitempty"`
 
 	// KeyBytesPerRow is the mean length of an entry, summed over the indexes.
@@ -65,6 +65,7 @@ type Report struct {
 	// PrecedingTraffic covers the second half of the warm-up, before the index exists.
 	PrecedingTraffic *workload.Summary `json:"preceding_traffic,omitempty"`
 	// IsGuardHeld means that read and write p99 each stayed within 1.5 times the baseline, or within 4 ms of it.
+	// In Production, so must the p99 of each class.
 	IsGuardHeld bool `json:"is_guard_held"`
 	// StatementCPUMicroseconds is the CPU time per statement during the baseline, by role.
 	StatementCPUMicroseconds map[node.Role]float64 `json:"statement_cpu_us,omitempty"`
@@ -85,6 +86,12 @@ type Report struct {
 	BuildStartSeconds float64         `json:"build_start_seconds"`
 	Events            []Event         `json:"events"`
 	Timeline          []TimelinePoint `json:"timeline"`
+
+	// TextIndex describes the second build of Production. Its table and events are those above.
+	TextIndex *Report `json:"text_index,omitempty"`
+
+	build, baseline interval
+	baselineUsage   usage
 }
 
 // Event is a step or a fault, in seconds since the start of the run.
@@ -106,8 +113,8 @@ type TimelinePoint struct {
 	ETASeconds float64 `json:"eta_seconds"`
 }
 
-func makeReport(options Options) Report {
-	return Report{
+func makeReport(options Options) *Report {
+	return &Report{
 		Scenario: options.Scenario, Version: node.GetVersion(), Seed: options.Dataset.Seed, Dataset: options.Dataset, CoreCount: runtime.GOMAXPROCS(0),
 		StoreCount: options.Cluster.StoreCount, WorkerCount: options.Cluster.WorkerCount, GatewayCount: options.Cluster.GatewayCount,
 		RowLimit: options.RowLimit, RowCount: options.Dataset.GetRowCount(options.TableState), PhaseSeconds: map[string]float64{}, ServedShare: 1,
@@ -129,13 +136,18 @@ func (report *Report) addBuild(job *queue.JobStatus, usage usage, duration time.
 	report.StaleEpochRejectionCount, report.StaleTokenRejectionCount = job.StaleEpochRejectionCount, job.StaleTokenRejectionCount
 }
 
-func (report *Report) addLatencies(samples *workload.SampleLog, build, baseline interval) {
+func (report *Report) addLatencies(samples *workload.SampleLog) {
+	build, baseline := report.build, report.baseline
 	report.BuildTraffic, report.BaselineTraffic = new(samples.Summarize(build.start, build.end)), new(samples.Summarize(baseline.start, baseline.end))
 	report.PrecedingTraffic = new(samples.Summarize(build.start.Add(-warmupDuration/2), build.start))
 	report.BuildP99Milliseconds, report.BaselineP99Milliseconds = report.BuildTraffic.P99Milliseconds, report.BaselineTraffic.P99Milliseconds
 	report.MaxStallMilliseconds = max(report.BuildTraffic.Reads.MaxMilliseconds, report.BuildTraffic.Writes.MaxMilliseconds)
 	report.ServedShare = report.BuildTraffic.ServedShare
 	report.IsGuardHeld = IsWithinGuard(report.BuildTraffic.Reads, report.BaselineTraffic.Reads) && IsWithinGuard(report.BuildTraffic.Writes, report.BaselineTraffic.Writes)
+	for class, latency := range report.BuildTraffic.Classes {
+		report.IsGuardHeld = report.IsGuardHeld && IsWithinGuard(latency, report.BaselineTraffic.Classes[class])
+	}
+	report.addStatementCost()
 	step := interval{end: build.start}
 	for index := range report.Timeline {
 		point := &report.Timeline[index]
@@ -151,10 +163,10 @@ func IsWithinGuard(build, baseline workload.LatencySummary) bool {
 	return build.P99Milliseconds <= max(maxRatio*baseline.P99Milliseconds, baseline.P99Milliseconds+allowanceMilliseconds)
 }
 
-func (report *Report) addStatementCost(baselineUsage usage) {
+func (report *Report) addStatementCost() {
 	statementCount := max(report.BaselineTraffic.Reads.ServedCount+report.BaselineTraffic.Writes.ServedCount, 1)
 	report.StatementCPUMicroseconds = map[node.Role]float64{}
-	for role, cpuSeconds := range baselineUsage.cpuSecondsByRole {
+	for role, cpuSeconds := range report.baselineUsage.cpuSecondsByRole {
 		report.StatementCPUMicroseconds[role] = cpuSeconds * 1e6 / float64(statementCount)
 	}
 }

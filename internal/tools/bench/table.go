@@ -27,12 +27,22 @@ func (run *run) loadTable(ctx context.Context) error {
 		return err
 	}
 	defer database.Close()
+	if run.Scenario == Production && run.TableState.IsAged() {
+		if err := run.restartMetaNodes(ctx, agingEnvironment); err != nil {
+			return err
+		}
+	}
 	loadStart := time.Now()
 	err = workload.Load(ctx, run.client.Meta, workload.LoadOptions{Dataset: run.Dataset, RangeCount: run.RangeCount, State: run.TableState, Database: database})
 	if err != nil {
 		return fmt.Errorf("load the table: %w", err)
 	}
 	run.report.LoadSeconds = time.Since(loadStart).Seconds()
+	if run.Scenario == Production && run.TableState.IsAged() {
+		if err := run.restartMetaNodes(ctx); err != nil {
+			return err
+		}
+	}
 	ranges, err := run.client.ListRanges(ctx, workload.QualifiedTableName, "")
 	if err != nil {
 		return err

@@ -26,18 +26,25 @@ const (
 	InsertedState TableState = "inserted"
 	// AgedState follows InsertedState after agingRoundCount rounds of updates, deletes and garbage collection.
 	AgedState TableState = "aged"
+	// LoadedAndAgedState follows LoadedState after those rounds. It is for tables that are too large for INSERT.
+	LoadedAndAgedState TableState = "loaded-aged"
 )
 
 // Validate accepts the table states and the empty string.
 func (state TableState) Validate() error {
 	if state != "" && state != LoadedState && !state.IsWrittenBySQL() {
-		return fmt.Errorf("--state=%q must be loaded, inserted or aged", state)
+		return fmt.Errorf("--state=%q must be loaded, inserted, aged or loaded-aged", state)
 	}
 	return nil
 }
 
-// IsWrittenBySQL reports whether INSERT statements write the rows.
-func (state TableState) IsWrittenBySQL() bool { return state == InsertedState || state == AgedState }
+// IsWrittenBySQL reports whether statements insert or change the rows.
+func (state TableState) IsWrittenBySQL() bool { return state == InsertedState || state.IsAged() }
+
+// IsAged reports whether rounds of updates and deletes follow the load.
+func (state TableState) IsAged() bool { return state == AgedState || state == LoadedAndAgedState }
+
+func (state TableState) isInserted() bool { return state == InsertedState || state == AgedState }
 
 const (
 	maxStatementRowCount = 2000
@@ -52,7 +59,7 @@ const (
 
 // GetRowCount returns the number of rows that a table has in state.
 func (dataset Dataset) GetRowCount(state TableState) uint64 {
-	if state == AgedState {
+	if state.IsAged() {
 		return dataset.RowCount - dataset.RowCount/purgedModulus
 	}
 	return dataset.RowCount
@@ -141,7 +148,7 @@ func (writer batchWriter) insertRows(ctx context.Context) error {
 func (writer batchWriter) ageRows(ctx context.Context, meta *metaclient.Client) error {
 	const update = "UPDATE " + QualifiedTableName + " SET status = status + 1"
 	wideUpdate := update
-	if writer.Schema == FreightSchema {
+	if writer.hasFreightColumns() {
 		wideUpdate += fmt.Sprintf(", %s = CONCAT(COALESCE(%[1]s, ''), ' rescheduled')", mutableColumnName)
 	}
 	for round := range uint64(agingRoundCount) {

@@ -119,7 +119,7 @@ func (dataset Dataset) getColumns() []column {
 	case UUIDKeys:
 		columns[0].sqlType, columns[1].sqlType = "char(36)", "char(36)"
 	}
-	if dataset.Schema == FreightSchema {
+	if dataset.hasFreightColumns() {
 		return append(columns, freightColumns...)
 	}
 	paddingBytes := dataset.RowBytes - baseRowBytes
@@ -137,7 +137,7 @@ func (dataset Dataset) getColumns() []column {
 
 // getMeanRowBytes returns about the size of a row's values.
 func (dataset Dataset) getMeanRowBytes() int {
-	if dataset.Schema == FreightSchema {
+	if dataset.hasFreightColumns() {
 		return freightRowBytes
 	}
 	return max(dataset.RowBytes, baseRowBytes)

@@ -4,7 +4,7 @@
 //   - A loaded row is a pure function of the Dataset and the row number, so that machines can load
 //     disjoint shards and every read can be checked.
 //   - Traffic never changes created_at or amount_cents, only raises status, and deletes only every
-//     tenth loaded row.
+//     tenth loaded row or, with ProductionSchema, canceled orders.
 //   - Latency is measured from the scheduled time of an operation, not from when it was sent.
 package workload
 
@@ -53,6 +53,8 @@ const (
 	BasicSchema SchemaKind = "basic"
 	// FreightSchema has 62 columns of mixed types, widths and shares of NULLs.
 	FreightSchema SchemaKind = "freight"
+	// ProductionSchema adds five indexes and four other tables to FreightSchema, and has a traffic of its own.
+	ProductionSchema SchemaKind = "production"
 )
 
 const (
@@ -93,9 +95,9 @@ func (dataset Dataset) Validate() error {
 		return fmt.Errorf("--rows=%d must be from 1 to %d", dataset.RowCount, uint64(maxRowCount))
 	case !slices.Contains([]KeyKind{IntegerKeys, TextKeys, UUIDKeys}, dataset.Keys):
 		return fmt.Errorf("--keys=%q must be integer, text or uuid", dataset.Keys)
-	case !slices.Contains([]SchemaKind{"", BasicSchema, FreightSchema}, dataset.Schema):
-		return fmt.Errorf("--schema=%q must be basic or freight", dataset.Schema)
-	case dataset.Schema == FreightSchema && dataset.RowBytes != 0:
+	case !slices.Contains([]SchemaKind{"", BasicSchema, FreightSchema, ProductionSchema}, dataset.Schema):
+		return fmt.Errorf("--schema=%q must be basic, freight or production", dataset.Schema)
+	case dataset.hasFreightColumns() && dataset.RowBytes != 0:
 		return fmt.Errorf("--row-bytes=%d requires --schema=basic", dataset.RowBytes)
 	case dataset.RowBytes < 0 || dataset.RowBytes > maxRowBytes:
 		return fmt.Errorf("--row-bytes=%d must be from 0 to %d", dataset.RowBytes, maxRowBytes)
@@ -107,6 +109,10 @@ func (dataset Dataset) Validate() error {
 		return fmt.Errorf("--hot-customer-share=%g must be from 0 to 1", dataset.HotCustomerShare)
 	}
 	return nil
+}
+
+func (dataset Dataset) hasFreightColumns() bool {
+	return dataset.Schema == FreightSchema || dataset.Schema == ProductionSchema
 }
 
 // ParseDataset returns the dataset that a table's comment records, if Load created the table.

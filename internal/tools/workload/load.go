@@ -36,7 +36,7 @@ type LoadOptions struct {
 	RangeCount int
 	// With several shards, one process per shard loads at the same time, with otherwise equal options.
 	Shard Shard
-	// State is LoadedState if empty. The others need Database.
+	// State is LoadedState if empty. The others need Database, and so does ProductionSchema.
 	State    TableState
 	Database *sql.DB
 }
@@ -46,12 +46,22 @@ func Load(ctx context.Context, meta *metaclient.Client, options LoadOptions) err
 	if err := errors.Join(options.Dataset.Validate(), options.State.Validate()); err != nil {
 		return err
 	}
-	if err := createTable(ctx, meta, options); err != nil || !options.State.IsWrittenBySQL() {
+	if err := createTable(ctx, meta, options); err != nil {
 		return err
 	}
+	if options.Dataset.Schema == ProductionSchema && options.Shard.Index == 0 {
+		if err := createProductionSchema(ctx, options.Database, options.Dataset); err != nil {
+			return err
+		}
+	}
 	writer := batchWriter{target: newTarget(options.Database, options.Dataset, true), shard: options.Shard}
-	if err := writer.insertRows(ctx); err != nil || options.State != AgedState {
-		return err
+	if options.State.isInserted() {
+		if err := writer.insertRows(ctx); err != nil {
+			return err
+		}
+	}
+	if !options.State.IsAged() {
+		return nil
 	}
 	return writer.ageRows(ctx, meta)
 }
@@ -72,7 +82,7 @@ func createTable(ctx context.Context, meta *metaclient.Client, options LoadOptio
 		return err
 	}
 	partitions := bulkload.Partitions{ShardIndex: options.Shard.Index, ShardCount: options.Shard.Count, WritePartition: loader.writePartition}
-	if options.State.IsWrittenBySQL() {
+	if options.State.isInserted() {
 		partitions.WritePartition = func(context.Context, int, *bulkload.Writer) error { return nil }
 	}
 	for partitionIndex := uint64(1); partitionIndex < keyShardCount*loader.partitionCount; partitionIndex++ {

@@ -22,8 +22,16 @@ const (
 	updateCustomer
 	updateStatus
 	deleteOrder
+	// operationKindCount counts the kinds above, which are one statement each. The production traffic adds those below.
 	operationKindCount
+	readThroughIndex
+	createOrder
+	changeOrder
+	purgeOrders
+	updateHotRow
 )
+
+func (kind operationKind) isWrite() bool { return kind != readOrder && kind != readThroughIndex }
 
 // The mix of writes in percent; the rest are deletes.
 const (
@@ -53,6 +61,7 @@ var ErrWrongResult = errors.New("wrong result")
 
 type operation struct {
 	kind        operationKind
+	class       Class
 	scheduledAt time.Time
 	rowNumber   uint64
 	// rank is the popularity of the row, from 1, for reads and updates.
@@ -90,9 +99,7 @@ func (planner *planner) chooseOperation(isWrite bool, scheduledAt time.Time) ope
 	case planner.mix.HasOnlyUpdates:
 		result.kind = updateStatus
 	case percentile < insertPercent || planner.mix.HasOnlyInserts:
-		// Ids ascend with time, like a sequence, and need no coordination between runs.
-		planner.lastInsertOffset = max(planner.lastInsertOffset+1, uint64(scheduledAt.Sub(firstCreatedAt).Abs().Microseconds()))
-		result.kind, result.rowNumber = insertOrder, maxRowCount+planner.lastInsertOffset*maxShardCount+planner.insertSalt
+		result.kind, result.rowNumber = insertOrder, planner.allocateRowNumber(scheduledAt)
 		*recentNumber = result.rowNumber
 		return result
 	case percentile < insertPercent+updateCustomerPercent:
@@ -108,15 +115,29 @@ func (planner *planner) chooseOperation(isWrite bool, scheduledAt time.Time) ope
 		}
 		return result
 	}
-	result.rank = planner.rows.drawRank(planner.random.Uint64())
-	if planner.mix.UniformShare > 0 && planner.random.Float64() < planner.mix.UniformShare {
-		result.rank = planner.random.Uint64N(planner.RowCount) + 1
-	}
-	result.rowNumber = planner.getRandom(result.rank, 7)%planner.RowCount + 1
-	if result.rowNumber%deletableModulus == 0 {
+	result.rank = planner.drawRank()
+	if result.rowNumber = planner.getRankedRow(result.rank); result.rowNumber%deletableModulus == 0 {
 		result.rowNumber--
 	}
 	return result
+}
+
+// allocateRowNumber returns numbers that ascend with time, like a sequence, and need no coordination between runs.
+func (planner *planner) allocateRowNumber(scheduledAt time.Time) uint64 {
+	planner.lastInsertOffset = max(planner.lastInsertOffset+1, uint64(scheduledAt.Sub(firstCreatedAt).Abs().Microseconds()))
+	return maxRowCount + planner.lastInsertOffset*maxShardCount + planner.insertSalt
+}
+
+func (planner *planner) drawRank() uint64 {
+	rank := planner.rows.drawRank(planner.random.Uint64())
+	if planner.mix.UniformShare > 0 && planner.random.Float64() < planner.mix.UniformShare {
+		return planner.random.Uint64N(planner.RowCount) + 1
+	}
+	return rank
+}
+
+func (generator *generator) getRankedRow(rank uint64) (rowNumber uint64) {
+	return generator.getRandom(rank, 7)%generator.RowCount + 1
 }
 
 // target is the table as all sessions see it.
@@ -126,6 +147,9 @@ type target struct {
 	// isChecked is false if the rows do not come from the generator.
 	isChecked  bool
 	statements [operationKindCount]string
+	// purgedRowCount is the limit of one purge.
+	purgedRowCount          int
+	acknowledgedHotRowCount atomic.Int64
 	// lostConnectionCount tells the other sessions that their gateway may have died too.
 	lostConnectionCount atomic.Uint64
 	// acknowledgedIncrementCounts counts, by rank, the increments of status that this process has committed.
@@ -138,7 +162,7 @@ func newTarget(database *sql.DB, dataset Dataset, isChecked bool) *target {
 		names = append(names, column.name)
 	}
 	readNames := names[1:standardColumnCount]
-	if dataset.Schema == FreightSchema {
+	if dataset.hasFreightColumns() {
 		readNames = names[1:]
 	}
 	return &target{
@@ -163,13 +187,17 @@ func (target *target) numberParameters() {
 	}
 }
 
+func (target *target) makeInsertedValues(operation operation) []any {
+	return target.appendRowValues(nil, operation.rowNumber, order{
+		customerNumber: target.drawCustomerNumber(operation.random), createdAtMicroseconds: operation.scheduledAt.UnixMicro(), amountCents: int64(100 + operation.random%1_000_000),
+	})
+}
+
 func (target *target) makeArguments(operation operation) []any {
 	id := target.makeIDArgument(operation.rowNumber)
 	switch operation.kind {
 	case insertOrder:
-		return target.appendRowValues(nil, operation.rowNumber, order{
-			customerNumber: target.drawCustomerNumber(operation.random), createdAtMicroseconds: operation.scheduledAt.UnixMicro(), amountCents: int64(100 + operation.random%1_000_000),
-		})
+		return target.makeInsertedValues(operation)
 	case updateCustomer:
 		return []any{target.makeCustomerArgument(target.drawCustomerNumber(operation.random)), id}
 	default:
@@ -180,9 +208,10 @@ func (target *target) makeArguments(operation operation) []any {
 // session is one connection with its prepared statements. It reconnects after a failure.
 type session struct {
 	*target
-	isWriter   bool
+	stream     *stream
 	connection *sql.Conn
-	prepared   [operationKindCount]*sql.Stmt
+	// prepared maps the stream's statements to their handles on connection.
+	prepared map[string]*sql.Stmt
 	// checkedAt is the value of lostConnectionCount at which connection was known to work.
 	checkedAt uint64
 }
@@ -200,13 +229,10 @@ func (session *session) openConnection(ctx context.Context) (err error) {
 	if session.connection, err = session.database.Conn(ctx); err != nil {
 		return err
 	}
-	for kind := range operationKindCount {
-		if (kind != readOrder) != session.isWriter {
-			continue
-		}
-		if session.prepared[kind], err = session.connection.PrepareContext(ctx, session.statements[kind]); err != nil {
+	for _, statement := range session.stream.statements {
+		if session.prepared[statement], err = session.connection.PrepareContext(ctx, statement); err != nil {
 			session.closeConnection()
-			return fmt.Errorf("prepare %q: %w", session.statements[kind], err)
+			return fmt.Errorf("prepare %q: %w", statement, err)
 		}
 	}
 	return nil
@@ -226,26 +252,39 @@ func (session *session) executeOperation(ctx context.Context, operation operatio
 		if err := session.openConnection(ctx); err != nil {
 			return err
 		}
-		if operation.kind == readOrder {
-			err = session.executeRead(operation)
-		} else {
-			err = session.executeWrite(operation)
-		}
+		err = session.sendOperation(ctx, operation)
 		if err == nil || errors.Is(err, ErrWrongResult) || sqlclient.GetErrorNumber(err) != 0 {
 			return err
 		}
 		session.closeConnection()
 		session.lostConnectionCount.Add(1)
-		if operation.kind != readOrder && !errors.Is(err, driver.ErrBadConn) {
+		if operation.kind.isWrite() && !errors.Is(err, driver.ErrBadConn) {
 			break
 		}
 	}
 	return err
 }
 
-func (session *session) executeWrite(operation operation) error {
-	_, err := session.prepared[operation.kind].Exec(session.makeArguments(operation)...)
-	if err == nil && operation.kind == updateStatus && operation.rank < trackedRankCount {
+func (session *session) sendOperation(ctx context.Context, operation operation) (err error) {
+	switch operation.kind {
+	case readOrder:
+		return session.executeRead(operation)
+	case readThroughIndex:
+		return session.readThroughIndex(operation)
+	case createOrder:
+		return session.runTransaction(ctx, func() error { return session.createOrder(operation) })
+	case changeOrder:
+		err = session.runTransaction(ctx, func() error { return session.changeOrder(operation) })
+	case purgeOrders:
+		_, err = session.prepared[purgeStatement].Exec(session.purgedRowCount)
+	case updateHotRow:
+		if err = session.changeOneRow(hotRowStatement); err == nil {
+			session.acknowledgedHotRowCount.Add(1)
+		}
+	default:
+		_, err = session.prepared[session.statements[operation.kind]].Exec(session.makeArguments(operation)...)
+	}
+	if err == nil && (operation.kind == updateStatus || operation.kind == changeOrder) && operation.rank < trackedRankCount {
 		session.acknowledgedIncrementCounts[operation.rank].Add(1)
 	}
 	return err
@@ -262,13 +301,13 @@ func (session *session) executeRead(operation operation) error {
 	var status, amountCents int64
 	destinations := []any{&customer, &createdAt, &status, &amountCents}
 	var extraValues []any
-	if session.Schema == FreightSchema {
+	if session.hasFreightColumns() {
 		extraValues = make([]any, len(session.extraColumns))
 	}
 	for index := range extraValues {
 		destinations = append(destinations, &extraValues[index])
 	}
-	err := session.prepared[readOrder].QueryRow(id).Scan(destinations...)
+	err := session.prepared[session.statements[readOrder]].QueryRow(id).Scan(destinations...)
 	isMissing := errors.Is(err, sql.ErrNoRows)
 	switch {
 	case err != nil && !isMissing:

@@ -13,6 +13,7 @@ type Sample struct {
 	// SendDelay is the part of Latency before a connection took the operation.
 	SendDelay time.Duration
 	IsWrite   bool
+	Class     Class
 	// Err is nil if the operation was served.
 	Err error
 }
@@ -31,6 +32,8 @@ type LatencySummary struct {
 type Summary struct {
 	Reads  LatencySummary `json:"reads"`
 	Writes LatencySummary `json:"writes"`
+	// Classes divides the production traffic, and is nil for any other.
+	Classes map[Class]LatencySummary `json:"classes,omitempty"`
 	// P99Milliseconds covers reads and writes together.
 	P99Milliseconds float64 `json:"p99_ms"`
 	// SendDelayP99Milliseconds is near 0 unless the client lacks CPU or all its connections are busy.
@@ -43,6 +46,7 @@ type Summary struct {
 // Statistics accumulates samples in constant memory. The zero value is empty.
 type Statistics struct {
 	reads, writes, all, sendDelays histogram
+	classes                        map[Class]*histogram
 	lastError                      error
 }
 
@@ -53,6 +57,9 @@ func (statistics *Statistics) Add(sample Sample) {
 	} else {
 		statistics.reads.addSample(sample)
 	}
+	if sample.Class != "" {
+		statistics.getClassHistogram(sample.Class).addSample(sample)
+	}
 	statistics.all.addSample(sample)
 	statistics.sendDelays.addSample(Sample{Latency: sample.SendDelay})
 	if sample.Err != nil {
@@ -60,11 +67,27 @@ func (statistics *Statistics) Add(sample Sample) {
 	}
 }
 
+func (statistics *Statistics) getClassHistogram(class Class) *histogram {
+	if statistics.classes == nil {
+		statistics.classes = map[Class]*histogram{}
+	}
+	if statistics.classes[class] == nil {
+		statistics.classes[class] = &histogram{}
+	}
+	return statistics.classes[class]
+}
+
 // Summarize returns the figures of the samples so far. Percentiles are at most 1% too high.
 func (statistics *Statistics) Summarize() Summary {
 	all := statistics.all.summarizeLatency()
 	summary := Summary{Reads: statistics.reads.summarizeLatency(), Writes: statistics.writes.summarizeLatency(), P99Milliseconds: all.P99Milliseconds, ServedShare: 1}
 	summary.SendDelayP99Milliseconds = statistics.sendDelays.getQuantileMilliseconds(0.99)
+	if statistics.classes != nil {
+		summary.Classes = map[Class]LatencySummary{}
+	}
+	for class, histogram := range statistics.classes {
+		summary.Classes[class] = histogram.summarizeLatency()
+	}
 	if statistics.lastError != nil {
 		summary.ServedShare = float64(all.ServedCount) / float64(all.ServedCount+all.FailedCount)
 		summary.LastError = statistics.lastError.Error()

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 	"sync"
 	"time"
 
@@ -36,12 +37,14 @@ type TrafficOptions struct {
 	Dataset *Dataset
 	// WriteRate and ReadRate are operations per second, summed over all shards.
 	WriteRate, ReadRate float64
-	Mix                 Mix
+	// HotRowRate adds that many updates per second of one row, if the dataset has ProductionSchema.
+	HotRowRate float64
+	Mix        Mix
 	// Duration 0 runs until ctx ends.
 	Duration time.Duration
 	Seed     uint64
 	Shard    Shard
-	// ConnectionCount is the size of the read pool and of the write pool. 0 = sized from the rate.
+	// ConnectionCount is the size of the read pool, of the write pool and of the hot row's. 0 = sized from the rate.
 	ConnectionCount int
 	Window          time.Duration
 	// OnStart is called once all connections are open.
@@ -76,22 +79,34 @@ func RunTraffic(ctx context.Context, database *sql.DB, options TrafficOptions) (
 			return Summary{}, fmt.Errorf("find the greatest id of %s: %w", QualifiedTableName, err)
 		}
 	}
-	shardCount := float64(options.Shard.getCount())
-	options.WriteRate, options.ReadRate = options.WriteRate/shardCount, options.ReadRate/shardCount
+	shardCount, totalWriteRate := float64(options.Shard.getCount()), options.WriteRate
+	options.WriteRate, options.ReadRate, options.HotRowRate = options.WriteRate/shardCount, options.ReadRate/shardCount, options.HotRowRate/shardCount
 	options.Window = cmp.Or(options.Window, DefaultWindow)
 	traffic := &traffic{options: options, target: newTarget(database, dataset, options.Dataset != nil)}
+	traffic.planner = newPlanner(traffic.target.generator, options.Seed, options.Shard, options.Mix)
 	if options.HasNumberedParameters {
 		traffic.target.numberParameters()
 	}
-	return traffic.runTraffic(ctx)
+	if dataset.Schema != ProductionSchema {
+		return traffic.runTraffic(ctx, traffic.makeStandardStreams())
+	}
+	initialTotal, err := traffic.target.readHotRow(ctx)
+	if err != nil {
+		return Summary{}, err
+	}
+	summary, err := traffic.runTraffic(ctx, traffic.makeProductionStreams(totalWriteRate))
+	if err != nil {
+		return summary, err
+	}
+	return summary, traffic.target.checkHotRow(context.WithoutCancel(ctx), initialTotal)
 }
 
 type traffic struct {
-	options TrafficOptions
-	target  *target
-	// Reads and writes have separate pools, so that stalled writes do not delay reads.
-	readPool, writePool pool
-	startedAt           time.Time
+	options   TrafficOptions
+	target    *target
+	planner   *planner
+	streams   []*stream
+	startedAt time.Time
 
 	mutex sync.Mutex
 	total Statistics
@@ -102,15 +117,29 @@ type traffic struct {
 	scheduledUntil time.Duration
 }
 
+// stream is a part of the traffic with connections of its own, so that stalled writes do not delay reads.
+type stream struct {
+	rate float64
+	// connectionCount overrides TrafficOptions.ConnectionCount.
+	connectionCount int
+	statements      []string
+	chooseOperation func(scheduledAt time.Time) operation
+	pool            pool
+}
+
 type openWindow struct {
 	statistics   Statistics
 	pendingCount int
 }
 
-func (traffic *traffic) runTraffic(ctx context.Context) (Summary, error) {
+func (traffic *traffic) runTraffic(ctx context.Context, streams []*stream) (Summary, error) {
+	traffic.streams = slices.DeleteFunc(streams, func(stream *stream) bool { return stream.rate == 0 })
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
-	sessions := append(traffic.makeSessions(false, traffic.options.ReadRate), traffic.makeSessions(true, traffic.options.WriteRate)...)
+	var sessions []*session
+	for _, stream := range traffic.streams {
+		sessions = append(sessions, traffic.makeSessions(stream)...)
+	}
 	var connecting errgroup.Group
 	connecting.SetLimit(8)
 	for _, session := range sessions {
@@ -129,8 +158,9 @@ func (traffic *traffic) runTraffic(ctx context.Context) (Summary, error) {
 		traffic.options.OnStart()
 	}
 	traffic.scheduleOperations(ctx)
-	traffic.readPool.close()
-	traffic.writePool.close()
+	for _, stream := range traffic.streams {
+		stream.pool.close()
+	}
 	serving.Wait()
 	traffic.reportWindows(true)
 	if err := context.Cause(ctx); errors.Is(err, ErrWrongResult) {
@@ -139,28 +169,41 @@ func (traffic *traffic) runTraffic(ctx context.Context) (Summary, error) {
 	return traffic.total.Summarize(), nil
 }
 
-func (traffic *traffic) getPool(isWrite bool) *pool {
-	if isWrite {
-		return &traffic.writePool
+func (traffic *traffic) makeStandardStreams() []*stream {
+	makeStream := func(isWrite bool, rate float64, statements []string) *stream {
+		return &stream{rate: rate, statements: statements, chooseOperation: func(scheduledAt time.Time) operation {
+			return traffic.planner.chooseOperation(isWrite, scheduledAt)
+		}}
 	}
-	return &traffic.readPool
+	statements := traffic.target.statements[:]
+	return []*stream{makeStream(true, traffic.options.WriteRate, statements[insertOrder:]), makeStream(false, traffic.options.ReadRate, statements[:insertOrder])}
 }
 
-func (traffic *traffic) makeSessions(isWriter bool, rate float64) []*session {
-	if rate == 0 {
-		return nil
+// findStream maps a position below the sum of the rates to a stream.
+func (traffic *traffic) findStream(position float64) (found *stream) {
+	for _, found = range traffic.streams {
+		if position -= found.rate; position < 0 {
+			break
+		}
 	}
-	sessions := make([]*session, cmp.Or(traffic.options.ConnectionCount, min(max(int(rate/operationsPerConnection), minConnectionCount), maxConnectionCount)))
+	return found
+}
+
+func (traffic *traffic) makeSessions(stream *stream) []*session {
+	defaultCount := min(max(int(stream.rate/operationsPerConnection), minConnectionCount), maxConnectionCount)
+	sessions := make([]*session, cmp.Or(stream.connectionCount, traffic.options.ConnectionCount, defaultCount))
 	for index := range sessions {
-		sessions[index] = &session{target: traffic.target, isWriter: isWriter}
+		sessions[index] = &session{target: traffic.target, stream: stream, prepared: map[string]*sql.Stmt{}}
 	}
 	return sessions
 }
 
 func (traffic *traffic) scheduleOperations(ctx context.Context) {
 	options := traffic.options
-	planner := newPlanner(traffic.target.generator, options.Seed, options.Shard, options.Mix)
-	rate := options.WriteRate + options.ReadRate
+	planner, rate := traffic.planner, 0.0
+	for _, stream := range traffic.streams {
+		rate += stream.rate
+	}
 	duration := cmp.Or(options.Duration, math.MaxInt64/2)
 	for offset := time.Duration(0); ; {
 		offset += time.Duration(min(planner.random.ExpFloat64()/rate, duration.Seconds()) * float64(time.Second))
@@ -176,9 +219,9 @@ func (traffic *traffic) scheduleOperations(ctx context.Context) {
 		}
 		traffic.getWindow(scheduledAt).pendingCount++
 		traffic.mutex.Unlock()
-		isWrite := planner.random.Float64()*rate < options.WriteRate
-		operation := planner.chooseOperation(isWrite, scheduledAt)
-		if !traffic.getPool(isWrite).submitOperation(operation) {
+		stream := traffic.findStream(planner.random.Float64() * rate)
+		operation := stream.chooseOperation(scheduledAt)
+		if !stream.pool.submitOperation(operation) {
 			traffic.recordOutcome(operation, 0, errBacklog)
 		}
 	}
@@ -201,7 +244,7 @@ func sleepUntil(ctx context.Context, deadline time.Time) bool {
 func (traffic *traffic) servePool(ctx context.Context, session *session, stop context.CancelCauseFunc) {
 	inbox := make(chan operation, 1)
 	for {
-		operation, ok := traffic.getPool(session.isWriter).takeOperation(inbox)
+		operation, ok := session.stream.pool.takeOperation(inbox)
 		if !ok {
 			return
 		}
@@ -226,7 +269,7 @@ func (traffic *traffic) getWindow(scheduledAt time.Time) *openWindow {
 }
 
 func (traffic *traffic) recordOutcome(operation operation, sendDelay time.Duration, err error) {
-	sample := Sample{ScheduledAt: operation.scheduledAt, Latency: time.Since(operation.scheduledAt), SendDelay: sendDelay, IsWrite: operation.kind != readOrder, Err: err}
+	sample := Sample{ScheduledAt: operation.scheduledAt, Latency: time.Since(operation.scheduledAt), SendDelay: sendDelay, IsWrite: operation.kind.isWrite(), Class: operation.class, Err: err}
 	traffic.mutex.Lock()
 	defer traffic.mutex.Unlock()
 	traffic.total.Add(sample)
