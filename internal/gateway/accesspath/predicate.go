@@ -70,6 +70,10 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 		if analysis.isPart(predicate.Child) {
 			return restrictToNull(analysis.part)
 		}
+	case *expression.Not:
+		if test, isNullTest := predicate.Child.(*expression.IsNull); isNullTest && analysis.isPart(test.Child) {
+			return restrictToNonNull(analysis.part)
+		}
 	}
 	bounds := scalar.ListBounds(predicate, analysis.isPart)
 	if len(bounds) == 0 {
@@ -149,6 +153,17 @@ func restrictToNull(part *rowcodec.KeyPart) restriction {
 	return restrictTo(point)
 }
 
+func restrictToNonNull(part *rowcodec.KeyPart) restriction {
+	switch {
+	case !part.Column.Descriptor.IsNullable:
+		return restriction{}
+	case part.Descriptor.IsDescending:
+		return restrictBelow(part.Append(nil, nil), false)
+	default:
+		return restrictAbove(part.Append(nil, nil), false)
+	}
+}
+
 // restrictToEnumText allows every value of an ENUM that equals text.
 func restrictToEnumText(part *rowcodec.KeyPart, text string) restriction {
 	var points []interval
@@ -190,14 +205,7 @@ func restrictValue(ctx *sql.Context, part *rowcodec.KeyPart, comparison scalar.B
 	if comparison.AllowsGreater != part.Descriptor.IsDescending {
 		result = restrictAbove(first, isInclusive)
 	}
-	switch {
-	case !part.Column.Descriptor.IsNullable:
-		return result
-	case part.Descriptor.IsDescending:
-		return intersectRestrictions(result, restrictBelow(part.Append(nil, nil), false))
-	default:
-		return intersectRestrictions(result, restrictAbove(part.Append(nil, nil), false))
-	}
+	return intersectRestrictions(result, restrictToNonNull(part))
 }
 
 // restrictToField restricts a part to the values that equal field.
