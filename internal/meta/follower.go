@@ -4,6 +4,9 @@ import (
 	"context"
 	"time"
 
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
+
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -13,6 +16,8 @@ const (
 	followInterval = 200 * time.Millisecond
 	// catchUpInterval spreads a whole copy of 400,000 ranges over 5 s.
 	catchUpInterval = 50 * time.Millisecond
+	// prefetchPageInterval limits the prefetches of all gateways to about 40 MB/s per meta node.
+	prefetchPageInterval = 4 * time.Millisecond
 )
 
 // followDirectory copies the leader's directory whenever this node does not lead, until ctx ends.
@@ -46,6 +51,20 @@ func (server *Server) followDirectory(ctx context.Context) {
 func (server *Server) hasRecentDirectory() bool {
 	copyTime := server.directoryCopyTime.Load()
 	return copyTime != nil && concurrency.GetElapsedTime(server.runtime, *copyTime) < metaclient.MaxDirectoryLag
+}
+
+// waitForPrefetchTurn returns at most once per prefetchPageInterval, in the order of the calls. Errors are gRPC statuses.
+func (server *Server) waitForPrefetchTurn(ctx context.Context) error {
+	for {
+		uptime, previous := server.runtime.GetUptime(), server.nextPrefetchUptime.Load()
+		delay := max(time.Duration(previous)-uptime, 0)
+		if delay >= metaclient.MaxPrefetchDelay {
+			return status.Errorf(codes.ResourceExhausted, "the queue of prefetches is %s long", delay)
+		}
+		if server.nextPrefetchUptime.CompareAndSwap(previous, int64(uptime+delay+prefetchPageInterval)) {
+			return status.FromContextError(concurrency.Sleep(ctx, server.runtime, delay)).Err()
+		}
+	}
 }
 
 func (service service) FollowDirectory(_ context.Context, request *pb.DirectoryPosition) (*pb.DirectoryChanges, error) {

@@ -167,6 +167,28 @@ func TestNewLeaderHasTheDirectoryWithoutAnyReport(t *testing.T) {
 	require.Len(t, cluster.listRanges(keyspaceID), rangeCount)
 }
 
+func TestFollowerServesRoutesWithoutLeader(t *testing.T) {
+	t.Parallel()
+	cluster := startCluster(t, 3, meta.Options{})
+	cluster.startFakeStores(3)
+	span := cluster.listRanges(cluster.createKeyspace(0, 1))[0].Route.Range.Span
+	leaderIndex := cluster.findLeader()
+	connection, err := cluster.client.Pool.Get(cluster.addresses[(leaderIndex+2)%3], rpc.Foreground)
+	require.NoError(t, err)
+	cluster.waitUntil("the follower has the range", func() bool {
+		response, _ := pb.NewMetaClient(connection).LookupRanges(cluster.ctx, &pb.LookupRangesRequest{Span: span, IsFollowerAllowed: true})
+		return len(response.GetRanges()) == 1
+	})
+	cluster.stopNode((leaderIndex + 1) % 3)
+	cluster.stopNode(leaderIndex)
+	for _, request := range []*pb.LookupRangesRequest{{}, {IsFollowerPreferred: true}, {IsPrefetch: true}} {
+		request.Span, request.IsFollowerAllowed = span, true
+		response, err := cluster.client.LookupRanges(cluster.ctx, request)
+		require.NoError(t, err)
+		require.Len(t, response.Ranges, 1)
+	}
+}
+
 func TestKeyspaceIsCreatedDespiteStoresThatJustDied(t *testing.T) {
 	t.Parallel()
 	cluster := startCluster(t, 1, meta.Options{})

@@ -46,9 +46,9 @@ type leader struct {
 	keyspaces   *metakv.Mirror
 	safePoints  atomic.Pointer[pb.SafePoints]
 	health      atomic.Pointer[pb.RangeHealth]
-	// jobQueueFeed replaces an etcd watch per worker.
-	jobQueueFeed *metaclient.ChangeFeed
-	storeLists   *storeListPublisher
+	// subscriberCount is that of the calls of WatchJobQueue which this leader serves.
+	subscriberCount atomic.Int64
+	storeLists      *storeListPublisher
 	// requestedDropRevision is the latest revision that a heartbeat has asked the stores to persist.
 	requestedDropRevision atomic.Int64
 	// isDirectoryInherited is true if the period began with a recent copy of the predecessor's directory.
@@ -102,7 +102,6 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		group.Go(func() error { return leader.oracle.Run(ctx) })
 		group.Go(leader.registry.Run)
 		group.Go(leader.applyQueuedReports)
-		runTask(leader.jobQueueFeed.Run)
 		runTask(leader.keyspaces.Run)
 		runTask(leader.followReplacedTables)
 		runTask(leader.followSafePoints)
@@ -171,7 +170,6 @@ func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
 	leader.storeLists = newStoreListPublisher(server.runtime, leader.registry, server.meta.GetCachedStoreList())
 	leader.replacedTables.Store(&replacedTables{})
 	leader.keyspaces = metakv.NewMirror(server.runtime, server.meta.KV, metakv.KeyspacePrefix, leader.applyKeyspaceChanges)
-	leader.jobQueueFeed = metaclient.NewChangeFeed(server.runtime, server.meta.KV, metakv.JobQueuePrefix)
 	leader.scheduler = scheduler.New(scheduler.Config{
 		Options: scheduler.Options{
 			ReplicaCount: replicaCount, RangeMaxBytes: server.options.RangeMaxBytes, StoreLostTimeout: server.options.StoreLostTimeout,

@@ -55,7 +55,12 @@ type Server struct {
 	baseline  registry.Baseline
 	directory *directory.Directory
 	// localStore reads linearizably from this node's own member, so a follower serves while the leader's database hangs.
-	localStore metakv.Store
+	localStore   metakv.Store
+	jobQueueFeed *metaclient.ChangeFeed
+	// feedConfirmationUptime is a time.Duration at which jobQueueFeed was current, or had no subscriber.
+	feedConfirmationUptime atomic.Int64
+	// nextPrefetchUptime is the time.Duration from which the next page of a prefetch may be sent.
+	nextPrefetchUptime atomic.Int64
 	// directoryCopyTime is when directory last had all of another leader's changes, or nil.
 	directoryCopyTime atomic.Pointer[time.Time]
 	// isHistoryConfirmed stays true for the life of the process, since a restore of its data ends that.
@@ -74,7 +79,10 @@ type Server struct {
 func NewServer(name string, options Options, logger *slog.Logger, meta *metaclient.Client, kv *kvclient.Client, member Member) *Server {
 	options.RangeMaxBytes = cmp.Or(options.RangeMaxBytes, DefaultRangeMaxBytes)
 	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
-	return &Server{name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member, directory: directory.New(), localStore: meta.KV}
+	return &Server{
+		name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member, directory: directory.New(), localStore: meta.KV,
+		jobQueueFeed: metaclient.NewChangeFeed(meta.Runtime, metakv.JobQueuePrefix),
+	}
 }
 
 // Register adds the Meta service to a gRPC server.
@@ -87,6 +95,7 @@ func (server *Server) Run(ctx context.Context) {
 	duties := concurrency.NewWaitGroup(server.runtime)
 	duties.Go(func() { server.baseline.Load(ctx, server.runtime, server.meta.KV) })
 	duties.Go(func() { server.followDirectory(ctx) })
+	duties.Go(func() { server.runJobQueueFeed(ctx) })
 	server.followLeadership(ctx)
 	duties.Wait()
 }

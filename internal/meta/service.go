@@ -6,7 +6,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"google.golang.org/grpc"
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
@@ -166,6 +165,11 @@ func (service service) LookupRanges(ctx context.Context, request *pb.LookupRange
 	if err != nil && (!request.IsFollowerAllowed || !service.server.hasRecentDirectory()) {
 		return nil, err
 	}
+	if request.IsPrefetch {
+		if err := service.server.waitForPrefetchTurn(ctx); err != nil {
+			return nil, err
+		}
+	}
 	response, ranges := &pb.LookupRangesResponse{}, service.server.directory
 	if request.SampleSeed != 0 {
 		response.Ranges, response.Scales = ranges.TakeSnapshot().SampleRanges(request.Span, int(request.Limit), request.SampleSeed)
@@ -196,15 +200,4 @@ func (service service) CreateKeyspace(_ context.Context, request *pb.CreateKeysp
 		return nil, err
 	}
 	return &pb.Empty{}, leader.createKeyspace(request)
-}
-
-func (service service) WatchJobQueue(request *pb.WatchJobQueueRequest, stream grpc.ServerStreamingServer[pb.ChangeBatch]) error {
-	leader, err := service.getLeader()
-	if err != nil {
-		return err
-	}
-	ctx, cancel := context.WithCancel(stream.Context())
-	defer cancel()
-	defer context.AfterFunc(leader.ctx, cancel)()
-	return leader.jobQueueFeed.SendBatches(ctx, request.AfterRevision, stream.Send)
 }

@@ -46,9 +46,6 @@ var RetainedSnapshots = Feature{Name: "AS OF or a table's retention", MinVersion
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
 
-// JobQueueFeed is pb.MetaClient.WatchJobQueue.
-var JobQueueFeed = Feature{Name: "the feed of the job queue", MinVersion: 6}
-
 // ScanConfirmations is pb.BulkClient.DescribeLeaderships and pb.RangeSpan.Confirmation.
 var ScanConfirmations = Feature{Name: "a scan that followers confirm in batches", MinVersion: 6}
 

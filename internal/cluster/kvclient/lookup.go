@@ -22,7 +22,7 @@ const (
 	holeBackoffLimit = 400 * time.Millisecond
 	// maxFurtherKeyCount bounds the keys of one shared lookup.
 	maxFurtherKeyCount = 1024
-	// After prefetchMissCount misses in a keyspace, all its routes are fetched, at 20,000 per second.
+	// After prefetchMissCount misses in a keyspace, all its routes are fetched, at up to 20,000 per second.
 	prefetchMissCount = 64
 	prefetchInterval  = 50 * time.Millisecond
 	prefetchTimeout   = 10 * time.Second
@@ -45,9 +45,11 @@ type keyspaceLookups struct {
 type lookupBatch struct {
 	keys [][]byte
 	// limit is the number of routes to fetch from the least key on.
-	limit  uint32
-	isDone concurrency.Event
-	err    error
+	limit uint32
+	// isRepeated is true if a key's route has failed, or an earlier lookup has not found it.
+	isRepeated bool
+	isDone     concurrency.Event
+	err        error
 }
 
 // EnablePrefetch makes the client fetch all routes of a keyspace in which it often misses. That suits
@@ -59,18 +61,21 @@ func (client *Client) EnablePrefetch() *Client {
 
 // lookupRoutes copies the route of target, and up to limit routes from there on, from the directory to
 // the cache. It fails only if the keyspace is dropped: an unreachable directory is the same as a hole.
-func (client *Client) lookupRoutes(ctx context.Context, target routingKey, limit uint32) error {
+// A follower's copy may lag, so the meta leader is asked first if isRepeated.
+func (client *Client) lookupRoutes(ctx context.Context, target routingKey, limit uint32, isRepeated bool) error {
 	if limit > pointLookupLimit || target.isEndKey {
-		_, err := client.fetchRoutes(ctx, lookupTimeout, target.makeLookupRequest(limit))
+		request := target.makeLookupRequest(limit)
+		request.IsFollowerPreferred = !isRepeated
+		_, err := client.fetchRoutes(ctx, lookupTimeout, request)
 		return err
 	}
-	if batch := client.joinLookupBatch(target.key, limit); batch.isDone.Wait(ctx) == nil {
+	if batch := client.joinLookupBatch(target.key, limit, isRepeated); batch.isDone.Wait(ctx) == nil {
 		return batch.err
 	}
 	return nil
 }
 
-func (client *Client) joinLookupBatch(key []byte, limit uint32) *lookupBatch {
+func (client *Client) joinLookupBatch(key []byte, limit uint32, isRepeated bool) *lookupBatch {
 	lookups, keyspaceID := &client.lookups, keys.GetKeyspaceID(key)
 	lookups.mutex.Lock()
 	defer lookups.mutex.Unlock()
@@ -88,7 +93,7 @@ func (client *Client) joinLookupBatch(key []byte, limit uint32) *lookupBatch {
 	if lookups.isPrefetchEnabled && state.missCount >= prefetchMissCount {
 		limit = 1
 	}
-	batch.keys, batch.limit = append(batch.keys, bytes.Clone(key)), max(batch.limit, limit)
+	batch.keys, batch.limit, batch.isRepeated = append(batch.keys, bytes.Clone(key)), max(batch.limit, limit), batch.isRepeated || isRepeated
 	return batch
 }
 
@@ -101,7 +106,7 @@ func (client *Client) sendLookupBatches(state *keyspaceLookups) {
 		client.lookups.mutex.Unlock()
 		slices.SortFunc(batch.keys, bytes.Compare)
 		request := routingKey{key: batch.keys[0]}.makeLookupRequest(batch.limit)
-		request.FurtherKeys = slices.CompactFunc(batch.keys, bytes.Equal)[1:]
+		request.FurtherKeys, request.IsFollowerPreferred = slices.CompactFunc(batch.keys, bytes.Equal)[1:], !batch.isRepeated
 		_, batch.err = client.fetchRoutes(context.Background(), lookupTimeout, request)
 		batch.isDone.Set()
 		client.lookups.mutex.Lock()
@@ -111,7 +116,7 @@ func (client *Client) sendLookupBatches(state *keyspaceLookups) {
 // prefetchKeyspace reads from the meta followers, so that the leader's timestamps do not wait for it.
 func (client *Client) prefetchKeyspace(keyspaceID uint32, state *keyspaceLookups) {
 	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty(); {
-		reports, _ := client.fetchRoutes(context.Background(), prefetchTimeout, &pb.LookupRangesRequest{Span: span, Limit: spanLookupLimit, IsFollowerAllowed: true})
+		reports, _ := client.fetchRoutes(context.Background(), prefetchTimeout, &pb.LookupRangesRequest{Span: span, Limit: spanLookupLimit, IsPrefetch: true})
 		if len(reports) == 0 {
 			client.lookups.mutex.Lock()
 			state.missCount = 0
@@ -127,6 +132,7 @@ func (client *Client) prefetchKeyspace(keyspaceID uint32, state *keyspaceLookups
 func (client *Client) fetchRoutes(ctx context.Context, timeout time.Duration, request *pb.LookupRangesRequest) ([]*pb.RangeReport, error) {
 	lookupContext, cancel := client.runtime.WithTimeout(ctx, timeout)
 	defer cancel()
+	request.IsFollowerAllowed = true
 	response, err := client.transport.LookupRanges(lookupContext, request)
 	now := client.runtime.Now()
 	if err != nil && ctx.Err() == nil {
@@ -156,7 +162,7 @@ func (client *Client) locateRange(ctx context.Context, target routingKey, lookup
 				return route{}, makeInterruptedError(ctx, cause)
 			}
 		}
-		if err := client.lookupRoutes(ctx, target, lookupLimit); err != nil {
+		if err := client.lookupRoutes(ctx, target, lookupLimit, lookupCount > 0); err != nil {
 			return route{}, err
 		}
 	}
@@ -173,5 +179,5 @@ func (client *Client) refreshRoute(ctx context.Context, target routingKey) error
 		return nil
 	}
 	client.cache.updateRoute(current, func(cached *routeState) { cached.refreshUnixNanoseconds = now.UnixNano() })
-	return client.lookupRoutes(ctx, target, pointLookupLimit)
+	return client.lookupRoutes(ctx, target, pointLookupLimit, true)
 }

@@ -38,7 +38,6 @@ var (
 // ChangeFeed serves one etcd watch to many subscribers, in batches that it encodes once. It is safe for concurrent use.
 type ChangeFeed struct {
 	runtime concurrency.Runtime
-	store   metakv.Store
 	prefix  string
 
 	pendingCondition *concurrency.Condition
@@ -53,24 +52,21 @@ type ChangeFeed struct {
 }
 
 // NewChangeFeed returns a feed of the keys with prefix, which refuses subscribers until Run.
-func NewChangeFeed(runtime concurrency.Runtime, store metakv.Store, prefix string) *ChangeFeed {
-	if subscriber, isSubscriber := store.(feedStore); isSubscriber {
-		store = subscriber.Store // The feed must not subscribe to itself.
-	}
-	return &ChangeFeed{runtime: runtime, store: store, prefix: prefix, pendingCondition: concurrency.NewCondition(runtime), batchCondition: concurrency.NewCondition(runtime)}
+func NewChangeFeed(runtime concurrency.Runtime, prefix string) *ChangeFeed {
+	return &ChangeFeed{runtime: runtime, prefix: prefix, pendingCondition: concurrency.NewCondition(runtime), batchCondition: concurrency.NewCondition(runtime)}
 }
 
-// Run publishes the changes until ctx ends.
-func (feed *ChangeFeed) Run(ctx context.Context) {
+// Run publishes the changes of store, which must not be a Client.KV from Connect, until ctx ends.
+func (feed *ChangeFeed) Run(ctx context.Context, store metakv.Store) {
 	for backoff := (concurrency.Backoff{}); ctx.Err() == nil; _ = backoff.Wait(ctx, feed.runtime) {
 		// No key has this prefix, so the call reads only the revision.
-		_, revision, err := feed.store.List(ctx, feed.prefix+"\x00")
+		_, revision, err := store.List(ctx, feed.prefix+"\x00")
 		if err != nil {
 			continue
 		}
 		feed.resetBatches(revision)
 		group, watchContext := concurrency.NewGroup(ctx, feed.runtime, 0)
-		group.Go(func() error { return feed.store.Watch(watchContext, feed.prefix, revision, feed.addChanges) })
+		group.Go(func() error { return store.Watch(watchContext, feed.prefix, revision, feed.addChanges) })
 		group.Go(func() error { return feed.publishBatches(watchContext) })
 		_ = group.Wait()
 		feed.pendingChanges = nil
@@ -127,9 +123,16 @@ func (feed *ChangeFeed) addBatch(batch *pb.ChangeBatch) (subscriberCount int) {
 	return feed.subscriberCount
 }
 
+// GetSubscriberCount returns the number of running calls of SendBatches.
+func (feed *ChangeFeed) GetSubscriberCount() int {
+	feed.batchCondition.Lock()
+	defer feed.batchCondition.Unlock()
+	return feed.subscriberCount
+}
+
 // SendBatches calls send with every batch that has a change after afterRevision, in order, until ctx ends. The first may
-// also have earlier changes. It fails rather than skip a change.
-func (feed *ChangeFeed) SendBatches(ctx context.Context, afterRevision int64, send func(*pb.ChangeBatch) error) error {
+// also have earlier changes. It fails rather than skip a change. After keepaliveInterval without a batch, it sends an empty one.
+func (feed *ChangeFeed) SendBatches(ctx context.Context, afterRevision int64, keepaliveInterval time.Duration, send func(*pb.ChangeBatch) error) error {
 	feed.batchCondition.Lock()
 	defer feed.batchCondition.Unlock()
 	feed.subscriberCount++
@@ -139,13 +142,18 @@ func (feed *ChangeFeed) SendBatches(ctx context.Context, afterRevision int64, se
 		return sort.Search(len(feed.batches), func(index int) bool { return feed.batches[index].Revision > afterRevision })
 	}
 	for {
-		if err := feed.batchCondition.WaitUntil(ctx, func() bool { return !isRetained() || findNextBatch() < len(feed.batches) }); err != nil {
-			return err
+		waitContext, cancel := feed.runtime.WithTimeout(ctx, keepaliveInterval)
+		_ = feed.batchCondition.WaitUntil(waitContext, func() bool { return !isRetained() || findNextBatch() < len(feed.batches) })
+		if cancel(); ctx.Err() != nil {
+			return ctx.Err()
 		}
 		if !isRetained() {
 			return fmt.Errorf("%w: after_revision=%d start_revision=%d", metakv.ErrCompacted, afterRevision, feed.startRevision)
 		}
-		batch := feed.batches[findNextBatch()]
+		batch := &pb.ChangeBatch{Revision: afterRevision}
+		if index := findNextBatch(); index < len(feed.batches) {
+			batch = feed.batches[index]
+		}
 		feed.batchCondition.Unlock()
 		err := send(batch)
 		feed.batchCondition.Lock()

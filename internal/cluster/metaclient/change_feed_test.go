@@ -19,9 +19,9 @@ func makeChange(revision int64) metakv.Entry {
 
 func TestSubscriberReceivesEveryChangeOnceOrFails(t *testing.T) {
 	const startRevision, lastRevision = 10, 10 + 2*(maxRetainedBatchCount+1)
-	feed := NewChangeFeed(concurrency.System, nil, "")
+	feed := NewChangeFeed(concurrency.System, "")
 	receiveChanges := func(afterRevision int64) error {
-		return feed.SendBatches(t.Context(), afterRevision, func(batch *pb.ChangeBatch) error {
+		return feed.SendBatches(t.Context(), afterRevision, metakv.WatchTimeout, func(batch *pb.ChangeBatch) error {
 			changes, err := decodeBatch(batch, afterRevision)
 			for _, change := range changes {
 				afterRevision++
@@ -43,7 +43,7 @@ func TestSubscriberReceivesEveryChangeOnceOrFails(t *testing.T) {
 	require.ErrorIs(t, receiveChanges(startRevision+1), metakv.ErrCompacted, "the first batch is evicted")
 	require.ErrorIs(t, receiveChanges(startRevision+2), context.Canceled)
 	require.ErrorIs(t, receiveChanges(startRevision+3), context.Canceled)
-	require.ErrorIs(t, feed.SendBatches(t.Context(), lastRevision-1, func(*pb.ChangeBatch) error {
+	require.ErrorIs(t, feed.SendBatches(t.Context(), lastRevision-1, metakv.WatchTimeout, func(*pb.ChangeBatch) error {
 		feed.resetBatches(lastRevision + 1)
 		return nil
 	}), metakv.ErrCompacted, "the watch has restarted after a gap")

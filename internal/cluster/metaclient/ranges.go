@@ -15,7 +15,6 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -25,33 +24,6 @@ const (
 	// The meta leader bounds its own waits; this timeout only has to exceed them.
 	createKeyspaceTimeout = 10 * time.Minute
 )
-
-// LookupRanges returns one page of the directory's ranges that overlap a span. It may have holes.
-// Limit 0 selects the largest page.
-func (client *Client) LookupRanges(ctx context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
-	if request.IsFollowerAllowed && client.members != nil {
-		if response := client.lookupOnFollower(ctx, request); len(response.GetRanges()) > 0 {
-			return response, nil
-		}
-	}
-	return callLeader(ctx, client, attemptTimeout, pb.MetaClient.LookupRanges, request)
-}
-
-// lookupOnFollower makes one attempt on a random follower, and returns nil if it fails.
-func (client *Client) lookupOnFollower(ctx context.Context, request *pb.LookupRangesRequest) *pb.LookupRangesResponse {
-	followers := client.listPeers(client.members.GetCurrentAddress())
-	if len(followers) == 0 {
-		return nil
-	}
-	connection, err := client.Pool.Get(followers[client.Runtime.Uint64()%uint64(len(followers))], rpc.Bulk)
-	if err != nil {
-		return nil
-	}
-	ctx, cancel := client.Runtime.WithTimeout(ctx, attemptTimeout)
-	defer cancel()
-	response, _ := pb.NewMetaClient(connection).LookupRanges(ctx, request)
-	return response
-}
 
 // MaxDirectoryLag is the greatest age of the directory that a new meta leader inherits. A store
 // repeats the reports that it has sent within that time before its last heartbeat.

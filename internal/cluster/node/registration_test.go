@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -47,4 +48,41 @@ func TestFailedRoleIsNotRecordedAsStopped(t *testing.T) {
 	records, err := ListRecords(t.Context(), store)
 	require.NoError(t, err)
 	require.Equal(t, []Record{{Name: "gateway-1"}}, records)
+}
+
+// slowRenewalStore fails every second renewal.
+type slowRenewalStore struct {
+	metakv.Store
+	grantCount, renewalCount atomic.Int64
+}
+
+func (store *slowRenewalStore) GrantLease(ctx context.Context, ttl time.Duration) (metakv.LeaseID, error) {
+	store.grantCount.Add(1)
+	return store.Store.GrantLease(ctx, ttl)
+}
+
+func (store *slowRenewalStore) RenewLease(ctx context.Context, lease metakv.LeaseID) error {
+	if store.renewalCount.Add(1)%2 == 1 {
+		<-ctx.Done()
+		return ctx.Err()
+	}
+	return store.Store.RenewLease(ctx, lease)
+}
+
+func TestSlowRenewalsCauseNoRegistration(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		store := &slowRenewalStore{Store: metakvtest.NewMemory(concurrency.System)}
+		t.Cleanup(func() { time.Sleep(time.Hour) })
+		var addresses atomic.Pointer[[]string]
+		go WatchGateways(t.Context(), concurrency.System, store, func(current []string) { addresses.Store(&current) })
+		ctx, stopGateway := context.WithCancel(t.Context())
+		go maintainRegistration(ctx, store, Record{Name: "gateway-1", Role: RoleGateway, HTTPAddress: "host:1"}, func() {})
+		go maintainRegistration(t.Context(), store.Store, Record{Name: "store-1", Role: RoleStore, HTTPAddress: "host:2"}, func() {})
+		time.Sleep(10 * livenessTTL)
+		require.EqualValues(t, 1, store.grantCount.Load())
+		require.Equal(t, []string{"host:1"}, *addresses.Load())
+		stopGateway()
+		synctest.Wait()
+		require.Empty(t, *addresses.Load())
+	})
 }

@@ -18,9 +18,13 @@ const (
 	registryPrefix = "nodes/"
 	recordPrefix   = registryPrefix + "records/"
 	livenessPrefix = registryPrefix + "live/"
+	// gatewayPrefix holds the HTTP address of each live gateway, under a prefix per binary's cluster version. Every gateway
+	// watches it, and so receives nothing when stores start.
+	gatewayPrefix = "live-gateways/"
 	// Liveness in the registry is a hint; no guarantee depends on it.
-	livenessTTL     = 5 * time.Second
-	renewalInterval = 1500 * time.Millisecond
+	livenessTTL          = 5 * time.Second
+	renewalInterval      = 1500 * time.Millisecond
+	renewalRetryInterval = 100 * time.Millisecond
 )
 
 // Record describes a node that has joined the cluster. It remains until RemoveRecord.
@@ -55,18 +59,48 @@ func ListRecords(ctx context.Context, store metakv.Store) ([]Record, error) {
 	return decodeRecords(entries)
 }
 
-// WatchRecords calls onChange with all records, at first and after each change, until ctx ends.
+// WatchRecords calls onChange with all records, at first and after changes, until ctx ends. Each call decodes
+// all records, so the changes of the next intervalPerWatchedNode for each are combined.
 func WatchRecords(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, onChange func([]Record)) {
-	var mirror *metakv.Mirror
-	mirror = metakv.NewMirror(runtime, store, registryPrefix, func([]metakv.Entry) {
+	const intervalPerWatchedNode = 200 * time.Microsecond
+	isChanged, tasks := runtime.NewSignal(), concurrency.NewWaitGroup(runtime)
+	defer tasks.Wait()
+	mirror := metakv.NewMirror(runtime, store, registryPrefix, func([]metakv.Entry) { isChanged.Notify() })
+	tasks.Go(func() { mirror.Run(ctx) })
+	for isChanged.Wait(ctx) == nil {
 		entries, _ := mirror.List()
-		if records, err := decodeRecords(entries); err != nil {
+		records, err := decodeRecords(entries)
+		if err != nil {
 			slog.Error("failed to read the node registry", "error", err)
-		} else {
-			onChange(records)
+			continue
 		}
+		onChange(records)
+		_ = concurrency.Sleep(ctx, runtime, time.Duration(len(records))*intervalPerWatchedNode)
+	}
+}
+
+// WatchGateways calls onChange with the HTTP addresses of the live gateways whose binary has this one's cluster version,
+// at first and after each change, until ctx ends.
+func WatchGateways(ctx context.Context, runtime concurrency.Runtime, store metakv.Store, onChange func(httpAddresses []string)) {
+	var mirror *metakv.Mirror
+	mirror = metakv.NewMirror(runtime, store, makeGatewayKey(""), func([]metakv.Entry) {
+		entries, _ := mirror.List()
+		addresses := make([]string, len(entries))
+		for index, entry := range entries {
+			addresses[index] = string(entry.Value)
+		}
+		onChange(addresses)
 	})
 	mirror.Run(ctx)
+}
+
+func makeGatewayKey(name string) string {
+	return fmt.Sprintf("%s%d/%s", gatewayPrefix, clusterversion.Current, name)
+}
+
+// deleteLiveness returns the operations after which the node with the name counts as dead.
+func deleteLiveness(name string, further ...metakv.Operation) []metakv.Operation {
+	return append(further, metakv.Delete(livenessPrefix+name), metakv.Delete(makeGatewayKey(name)))
 }
 
 func decodeRecords(entries []metakv.Entry) ([]Record, error) {
@@ -96,7 +130,7 @@ func RemoveRecord(ctx context.Context, store metakv.Store, name string) error {
 			return err
 		}
 		// Without the condition, a delayed request would delete a later registration.
-		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(record.Key, record.ModRevision)}, metakv.Delete(record.Key), metakv.Delete(livenessPrefix+name))
+		result, err := store.Commit(ctx, []metakv.Condition{metakv.RequireModifiedAt(record.Key, record.ModRevision)}, deleteLiveness(name, metakv.Delete(record.Key))...)
 		if err != nil || result.IsApplied {
 			return err
 		}
@@ -114,7 +148,7 @@ func maintainRegistration(ctx context.Context, store metakv.Store, record Record
 	}
 }
 
-// holdRegistration registers the node under a new lease and returns once a renewal fails or ctx ends.
+// holdRegistration registers the node under a new lease and returns once that may have expired or ctx ends.
 func holdRegistration(ctx context.Context, store metakv.Store, record Record, onRenewed func()) {
 	name := record.Name
 	requestContext, cancel := context.WithTimeout(ctx, livenessTTL)
@@ -127,11 +161,24 @@ func holdRegistration(ctx context.Context, store metakv.Store, record Record, on
 	if err != nil {
 		return
 	}
+	operations := []metakv.Operation{putRecord(record), metakv.PutWithLease(livenessPrefix+name, nil, lease)}
+	if record.Role == RoleGateway {
+		operations = append(operations, metakv.PutWithLease(makeGatewayKey(name), []byte(record.HTTPAddress), lease))
+	}
 	// Without the condition, a delayed request would attach the key to a lease that nobody renews.
-	result, err := store.Commit(requestContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, previous.ModRevision)},
-		putRecord(record), metakv.PutWithLease(livenessPrefix+name, nil, lease))
-	for err == nil && result.IsApplied {
-		if onRenewed(); concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval) != nil {
+	result, err := store.Commit(requestContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, previous.ModRevision)}, operations...)
+	// A slow renewal is repeated: a new registration costs four requests, so it would add to the overload that has delayed it.
+	for renewalTime := time.Now(); result.IsApplied && !errors.Is(err, metakv.ErrLeaseNotFound); {
+		if err == nil {
+			renewalTime = time.Now()
+			onRenewed()
+			_ = concurrency.SleepUntilTick(ctx, concurrency.System, renewalInterval)
+		} else if time.Since(renewalTime) < livenessTTL {
+			_ = concurrency.Sleep(ctx, concurrency.System, renewalRetryInterval)
+		} else {
+			break
+		}
+		if ctx.Err() != nil {
 			break
 		}
 		renewalContext, cancel := context.WithTimeout(ctx, renewalInterval)
@@ -145,7 +192,7 @@ func holdRegistration(ctx context.Context, store metakv.Store, record Record, on
 	defer cancel()
 	// After a failure the lease expires, and the node appears as dead.
 	if record.IsStopped = result.IsApplied && !errors.Is(context.Cause(ctx), errRoleExited); record.IsStopped {
-		_, _ = store.Commit(revocationContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, result.Revision)}, putRecord(record), metakv.Delete(livenessPrefix+name))
+		_, _ = store.Commit(revocationContext, []metakv.Condition{metakv.RequireModifiedAt(recordPrefix+name, result.Revision)}, deleteLiveness(name, putRecord(record))...)
 	} else {
 		_ = store.RevokeLease(revocationContext, lease)
 	}

@@ -80,23 +80,23 @@ func NewRouter(environment *node.Environment, transactions *txn.Client) *Router 
 func (router *Router) Run(ctx context.Context) {
 	defer router.pool.Close()
 	go router.probeSuspects(ctx)
-	node.WatchRecords(ctx, concurrency.System, router.environment.Meta.KV, router.updatePeers)
+	node.WatchGateways(ctx, concurrency.System, router.environment.Meta.KV, router.updatePeers)
 }
 
-func (router *Router) updatePeers(records []node.Record) {
+func (router *Router) updatePeers(addresses []string) {
 	knownPeers := map[string]*peer{}
 	for _, known := range *router.peers.Load() {
 		knownPeers[known.address] = known
 	}
 	var peers []*peer
-	for _, record := range records {
-		if record.Role != node.RoleGateway || !record.IsAlive || record.MaxClusterVersion != clusterversion.Current || record.HTTPAddress == router.environment.HTTPAddress {
+	for _, address := range addresses {
+		if address == router.environment.HTTPAddress {
 			continue
 		}
-		if known := knownPeers[record.HTTPAddress]; known != nil {
+		if known := knownPeers[address]; known != nil {
 			peers = append(peers, known)
-		} else if connection, err := router.pool.Get(record.HTTPAddress, rpc.Foreground); err == nil {
-			peers = append(peers, &peer{address: record.HTTPAddress, hashSeed: xxh3.HashString(record.HTTPAddress), connection: connection})
+		} else if connection, err := router.pool.Get(address, rpc.Foreground); err == nil {
+			peers = append(peers, &peer{address: address, hashSeed: xxh3.HashString(address), connection: connection})
 		}
 	}
 	router.peers.Store(&peers)

@@ -2556,8 +2556,12 @@ type LookupRangesRequest struct {
 	FurtherKeys [][]byte `protobuf:"bytes,5,rep,name=further_keys,json=furtherKeys,proto3" json:"further_keys,omitempty"`
 	// A follower may answer from its copy of the directory.
 	IsFollowerAllowed bool `protobuf:"varint,6,opt,name=is_follower_allowed,json=isFollowerAllowed,proto3" json:"is_follower_allowed,omitempty"`
-	unknownFields     protoimpl.UnknownFields
-	sizeCache         protoimpl.SizeCache
+	// With is_follower_allowed: the meta client asks a follower first.
+	IsFollowerPreferred bool `protobuf:"varint,7,opt,name=is_follower_preferred,json=isFollowerPreferred,proto3" json:"is_follower_preferred,omitempty"`
+	// With is_follower_allowed: no statement waits for the response, so it is subject to a limit on routes per second.
+	IsPrefetch    bool `protobuf:"varint,8,opt,name=is_prefetch,json=isPrefetch,proto3" json:"is_prefetch,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *LookupRangesRequest) Reset() {
@@ -2628,6 +2632,20 @@ func (x *LookupRangesRequest) GetFurtherKeys() [][]byte {
 func (x *LookupRangesRequest) GetIsFollowerAllowed() bool {
 	if x != nil {
 		return x.IsFollowerAllowed
+	}
+	return false
+}
+
+func (x *LookupRangesRequest) GetIsFollowerPreferred() bool {
+	if x != nil {
+		return x.IsFollowerPreferred
+	}
+	return false
+}
+
+func (x *LookupRangesRequest) GetIsPrefetch() bool {
+	if x != nil {
+		return x.IsPrefetch
 	}
 	return false
 }
@@ -2889,8 +2907,12 @@ func (x *CreateKeyspaceRequest) GetIsSealed() bool {
 type WatchJobQueueRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	AfterRevision int64                  `protobuf:"varint,1,opt,name=after_revision,json=afterRevision,proto3" json:"after_revision,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// The leader fails with RESOURCE_EXHAUSTED if the caller should ask a follower.
+	AcceptsReferral bool `protobuf:"varint,2,opt,name=accepts_referral,json=acceptsReferral,proto3" json:"accepts_referral,omitempty"`
+	// Only a follower that keeps up with the leader answers. It also sends empty batches, which show that.
+	IsFollowerRequired bool `protobuf:"varint,3,opt,name=is_follower_required,json=isFollowerRequired,proto3" json:"is_follower_required,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *WatchJobQueueRequest) Reset() {
@@ -2928,6 +2950,20 @@ func (x *WatchJobQueueRequest) GetAfterRevision() int64 {
 		return x.AfterRevision
 	}
 	return 0
+}
+
+func (x *WatchJobQueueRequest) GetAcceptsReferral() bool {
+	if x != nil {
+		return x.AcceptsReferral
+	}
+	return false
+}
+
+func (x *WatchJobQueueRequest) GetIsFollowerRequired() bool {
+	if x != nil {
+		return x.IsFollowerRequired
+	}
+	return false
 }
 
 // ChangeBatch holds whole etcd revisions, up to revision.
@@ -3636,7 +3672,7 @@ const file_meta_proto_rawDesc = "" +
 	"\x10majority_problem\x18\x04 \x01(\tR\x0fmajorityProblem\x125\n" +
 	"\taddresses\x18\x05 \x03(\v2\x17.rangefill.StoreAddressR\taddresses\x121\n" +
 	"\x15is_store_list_partial\x18\x06 \x01(\bR\x12isStoreListPartial\x12;\n" +
-	"\rdisk_problems\x18\a \x03(\v2\x16.rangefill.StoreStatusR\fdiskProblems\"\xe3\x01\n" +
+	"\rdisk_problems\x18\a \x03(\v2\x16.rangefill.StoreStatusR\fdiskProblems\"\xb8\x02\n" +
 	"\x13LookupRangesRequest\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x14\n" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\x12\x1d\n" +
@@ -3645,7 +3681,10 @@ const file_meta_proto_rawDesc = "" +
 	"\vsample_seed\x18\x04 \x01(\x04R\n" +
 	"sampleSeed\x12!\n" +
 	"\ffurther_keys\x18\x05 \x03(\fR\vfurtherKeys\x12.\n" +
-	"\x13is_follower_allowed\x18\x06 \x01(\bR\x11isFollowerAllowed\"P\n" +
+	"\x13is_follower_allowed\x18\x06 \x01(\bR\x11isFollowerAllowed\x122\n" +
+	"\x15is_follower_preferred\x18\a \x01(\bR\x13isFollowerPreferred\x12\x1f\n" +
+	"\vis_prefetch\x18\b \x01(\bR\n" +
+	"isPrefetch\"P\n" +
 	"\x11DirectoryPosition\x12!\n" +
 	"\fdirectory_id\x18\x01 \x01(\x04R\vdirectoryId\x12\x18\n" +
 	"\aversion\x18\x02 \x01(\x04R\aversion\"\xfd\x01\n" +
@@ -3663,9 +3702,11 @@ const file_meta_proto_rawDesc = "" +
 	"\vkeyspace_id\x18\x01 \x01(\rR\n" +
 	"keyspaceId\x12%\n" +
 	"\x0esplit_suffixes\x18\x02 \x03(\fR\rsplitSuffixes\x12\x1b\n" +
-	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"=\n" +
+	"\tis_sealed\x18\x03 \x01(\bR\bisSealed\"\x9a\x01\n" +
 	"\x14WatchJobQueueRequest\x12%\n" +
-	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\"X\n" +
+	"\x0eafter_revision\x18\x01 \x01(\x03R\rafterRevision\x12)\n" +
+	"\x10accepts_referral\x18\x02 \x01(\bR\x0facceptsReferral\x120\n" +
+	"\x14is_follower_required\x18\x03 \x01(\bR\x12isFollowerRequired\"X\n" +
 	"\vChangeBatch\x12\x1a\n" +
 	"\brevision\x18\x01 \x01(\x03R\brevision\x12-\n" +
 	"\x12compressed_changes\x18\x02 \x01(\fR\x11compressedChanges\"<\n" +

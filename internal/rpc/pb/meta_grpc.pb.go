@@ -59,7 +59,7 @@ type MetaClient interface {
 	PollPosition(ctx context.Context, in *MetaPosition, opts ...grpc.CallOption) (*MetaPosition, error)
 	// PersistPosition has the stores sync a position, so that they refuse every earlier copy of meta.
 	PersistPosition(ctx context.Context, in *PersistPositionRequest, opts ...grpc.CallOption) (*PersistPositionResponse, error)
-	// WatchJobQueue streams the changes of the job queue's keys. It fails if the leader lacks one after the caller's revision.
+	// WatchJobQueue streams the changes of the job queue's keys. It fails if the node lacks one after the caller's revision.
 	WatchJobQueue(ctx context.Context, in *WatchJobQueueRequest, opts ...grpc.CallOption) (grpc.ServerStreamingClient[ChangeBatch], error)
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(ctx context.Context, in *RemoveStoreRequest, opts ...grpc.CallOption) (*RemoveStoreResponse, error)
@@ -263,7 +263,7 @@ type MetaServer interface {
 	PollPosition(context.Context, *MetaPosition) (*MetaPosition, error)
 	// PersistPosition has the stores sync a position, so that they refuse every earlier copy of meta.
 	PersistPosition(context.Context, *PersistPositionRequest) (*PersistPositionResponse, error)
-	// WatchJobQueue streams the changes of the job queue's keys. It fails if the leader lacks one after the caller's revision.
+	// WatchJobQueue streams the changes of the job queue's keys. It fails if the node lacks one after the caller's revision.
 	WatchJobQueue(*WatchJobQueueRequest, grpc.ServerStreamingServer[ChangeBatch]) error
 	// RemoveStore drains a live store, or accepts the loss of a dead one. Repeat it until the store is lost.
 	RemoveStore(context.Context, *RemoveStoreRequest) (*RemoveStoreResponse, error)

@@ -866,6 +866,8 @@ func (m *LookupRangesRequest) CloneVT() *LookupRangesRequest {
 	r.IsReverse = m.IsReverse
 	r.SampleSeed = m.SampleSeed
 	r.IsFollowerAllowed = m.IsFollowerAllowed
+	r.IsFollowerPreferred = m.IsFollowerPreferred
+	r.IsPrefetch = m.IsPrefetch
 	if rhs := m.FurtherKeys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -997,6 +999,8 @@ func (m *WatchJobQueueRequest) CloneVT() *WatchJobQueueRequest {
 	}
 	r := new(WatchJobQueueRequest)
 	r.AfterRevision = m.AfterRevision
+	r.AcceptsReferral = m.AcceptsReferral
+	r.IsFollowerRequired = m.IsFollowerRequired
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -2542,6 +2546,12 @@ func (this *LookupRangesRequest) EqualVT(that *LookupRangesRequest) bool {
 	if this.IsFollowerAllowed != that.IsFollowerAllowed {
 		return false
 	}
+	if this.IsFollowerPreferred != that.IsFollowerPreferred {
+		return false
+	}
+	if this.IsPrefetch != that.IsPrefetch {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -2708,6 +2718,12 @@ func (this *WatchJobQueueRequest) EqualVT(that *WatchJobQueueRequest) bool {
 		return false
 	}
 	if this.AfterRevision != that.AfterRevision {
+		return false
+	}
+	if this.AcceptsReferral != that.AcceptsReferral {
+		return false
+	}
+	if this.IsFollowerRequired != that.IsFollowerRequired {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -5412,6 +5428,26 @@ func (m *LookupRangesRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsPrefetch {
+		i--
+		if m.IsPrefetch {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x40
+	}
+	if m.IsFollowerPreferred {
+		i--
+		if m.IsFollowerPreferred {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x38
+	}
 	if m.IsFollowerAllowed {
 		i--
 		if m.IsFollowerAllowed {
@@ -5753,6 +5789,26 @@ func (m *WatchJobQueueRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) 
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.IsFollowerRequired {
+		i--
+		if m.IsFollowerRequired {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x18
+	}
+	if m.AcceptsReferral {
+		i--
+		if m.AcceptsReferral {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x10
 	}
 	if m.AfterRevision != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.AfterRevision))
@@ -7171,6 +7227,12 @@ func (m *LookupRangesRequest) SizeVT() (n int) {
 	if m.IsFollowerAllowed {
 		n += 2
 	}
+	if m.IsFollowerPreferred {
+		n += 2
+	}
+	if m.IsPrefetch {
+		n += 2
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -7276,6 +7338,12 @@ func (m *WatchJobQueueRequest) SizeVT() (n int) {
 	_ = l
 	if m.AfterRevision != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.AfterRevision))
+	}
+	if m.AcceptsReferral {
+		n += 2
+	}
+	if m.IsFollowerRequired {
+		n += 2
 	}
 	n += len(m.unknownFields)
 	return n
@@ -14053,6 +14121,46 @@ func (m *LookupRangesRequest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsFollowerAllowed = bool(v != 0)
+		case 7:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFollowerPreferred", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFollowerPreferred = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsPrefetch", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsPrefetch = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -14730,6 +14838,46 @@ func (m *WatchJobQueueRequest) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 2:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AcceptsReferral", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AcceptsReferral = bool(v != 0)
+		case 3:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFollowerRequired", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFollowerRequired = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

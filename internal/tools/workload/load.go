@@ -24,9 +24,10 @@ import (
 const (
 	defaultRangeBytes    = 32 << 20
 	minDefaultRangeCount = 8
-	maxRangeCount        = 1_000_000
-	batchBytes           = 256 << 10
-	integerWidth         = 8
+	// maxRangeCount is the limit of one keyspace's creation.
+	maxRangeCount = 4_000_000
+	batchBytes    = 256 << 10
+	integerWidth  = 8
 )
 
 // LoadOptions configures Load.
