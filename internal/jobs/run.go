@@ -37,6 +37,8 @@ const (
 	minDefaultSlotCount = 4
 	minDefaultSlotBytes = 32 << 20
 	maxSlotBytes        = 256 << 20
+	// maxStripeCount bounds the record of a run, which every worker watches.
+	maxStripeCount = 64
 	// The heap is mostly reused buffers without pointers, so a collection costs less than the page
 	// faults of letting the heap double.
 	garbageCollectionPercent = 50
@@ -63,6 +65,8 @@ type Options struct {
 	// RunCopyCount is 2 or 0 for two copies of each run. 1 keeps one unsynced copy, which builds 3% faster
 	// and needs less space, but a store's death then repeats its share of the scan (journal/run-copies.md).
 	RunCopyCount int
+	// StripeCount is the number of stripes per run. 0 = derived from the stores and the runs' size.
+	StripeCount int
 	// ForwardingMode is a worker.ForwardingMode, or empty for worker.ForwardAuto.
 	ForwardingMode string
 }
@@ -75,6 +79,9 @@ func (options Options) makeRegistration(name string) (*pb.WorkerRegistration, er
 	}
 	if options.RunCopyCount < 0 || options.RunCopyCount > 2 {
 		return nil, fmt.Errorf("run_copies=%d (expected 0, 1 or 2)", options.RunCopyCount)
+	}
+	if options.StripeCount < 0 || options.StripeCount > maxStripeCount {
+		return nil, fmt.Errorf("run_stripes=%d (expected 0 to %d)", options.StripeCount, maxStripeCount)
 	}
 	if !slices.Contains([]worker.ForwardingMode{"", worker.ForwardAuto, worker.ForwardAlways, worker.ForwardNever}, worker.ForwardingMode(options.ForwardingMode)) {
 		return nil, fmt.Errorf("forward_uploads=%q (expected auto, always or never)", options.ForwardingMode)
@@ -131,6 +138,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		BulkLimits: cpu.limits, ForwardingMode: worker.ForwardingMode(options.ForwardingMode),
 		Kinds: MakeKinds(sizing.Options{
 			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
+			StripeCount: options.StripeCount,
 		}),
 	})
 	return nil

@@ -212,6 +212,7 @@ func NewConfig(seed uint64) Config {
 	config.LostResolveProbability = chooseProbability(0, 0.3)
 	config.ForwardProbability, config.AbandonmentProbability = chooseProbability(0, 0.8), chooseProbability(0, 0.3)
 	config.StagesCommits = seed%3 != 0
+	config.Sizing.StripeCount = int(seed % 4)
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}

@@ -10,6 +10,7 @@ import (
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -75,13 +76,20 @@ func (output *combineOutput) getSizeBytes() uint64 { return output.keyBytes }
 func (output *combineOutput) write(ctx context.Context, span *pb.Span, entryCount uint64, work *worker.Checkpoint) error {
 	task := output.task
 	var parts []*pb.RunPart
-	task.buffers.runFile, _ = task.buffers.run.Finish()
+	task.buffers.runFile = task.buffers.run.Finish().Data
 	if entryCount > 0 {
 		output.part.FileName = task.makeRunName()
 		output.part.EndPartition = min(output.part.EndPartition, uint32(task.Plan.FindPartition(span.EndKey)+1))
-		if err := task.writeRun(ctx, output.part, task.buffers.runFile, entryCount); err != nil {
+		upload := partUpload{part: output.part, data: task.buffers.runFile, entryCount: entryCount}
+		// The parts share their stores, because the loss of any part loses the run.
+		upload.placement.Seed = queue.MakePartsPrefix(task.Job.Id, task.Subtask.Id)
+		if err := faults.Reach(ctx, "worker.combine.before_write_run"); err != nil {
 			return err
 		}
+		if err := task.writePart(ctx, upload); err != nil {
+			return err
+		}
+		task.FinishStage("write")
 		parts = append(parts, output.part)
 	}
 	if !bytes.Equal(span.EndKey, task.Subtask.Span.EndKey) {

@@ -7,13 +7,14 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"rangefill/internal/platform/threads"
+	"slices"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sortrun"
 	"rangefill/internal/jobs/worker"
+	"rangefill/internal/platform/threads"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -53,9 +54,14 @@ type merge struct {
 func (task *execution) newMerge(runs []queue.Run, output mergeOutput) *merge {
 	result := &merge{execution: task, output: output, stride: 1, entriesPerRow: task.Job.CountTargets(), checker: task.target.NewChecker()}
 	task.runRevisions = make(map[string]int64, len(runs))
+	firstPartition := task.Plan.FindPartition(task.Subtask.NextKey)
+	endPartition, _ := slices.BinarySearchFunc(task.Plan.PartitionKeys, task.Subtask.Span.EndKey, bytes.Compare)
 	for _, run := range runs {
 		task.runRevisions[run.Key] = run.ModRevision
 		for _, part := range run.Record.Parts {
+			if int(part.EndPartition) <= firstPartition || int(part.FirstPartition) >= endPartition {
+				continue
+			}
 			result.files = append(result.files, runFile{RunPart: part, runKey: run.Key})
 			result.stride = max(result.stride, int(part.PartitionsPerSlice))
 		}

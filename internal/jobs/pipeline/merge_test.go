@@ -31,7 +31,8 @@ func TestWrongEntryIsNotCommittedWithinAWindow(t *testing.T) {
 	var writer sortrun.RunWriter
 	writer.Reset(nil, nil)
 	writer.AddKeys(&makeRows("bdfh").Keys)
-	run, digest := writer.Finish()
+	stripe := writer.Finish()
+	run, digest := stripe.Data, stripe.Digest
 	// The block passes its own checksum, as after a defect of the encoder.
 	defective := bytes.Replace(run, block.Encode(nil, makeRows("bdfh")), block.Encode(nil, makeRows("befh")), 1)
 	require.Len(t, defective, len(run))
@@ -105,7 +106,8 @@ func TestDigestMismatchRollsBackOnlyAfterACheckpointOfItsWindow(t *testing.T) {
 	var writer sortrun.RunWriter
 	writer.Reset(nil, nil)
 	writer.AddKeys(&sorted)
-	run, digest := writer.Finish()
+	stripe := writer.Finish()
+	run, digest := stripe.Data, stripe.Digest
 	_, manifestBytes := sortrun.LocateManifest(0, 1)
 	digest.Checksum++
 	for rowLimit, isRollbackExpected := range map[uint64]bool{2: true, 4: false} {

@@ -13,6 +13,7 @@ package pipeline
 
 import (
 	"context"
+	"sync"
 
 	"rangefill/internal/encoding/block"
 	"rangefill/internal/encoding/segment"
@@ -91,6 +92,8 @@ type execution struct {
 	target  Target
 	// unrecordedCopies may exist on their stores, but no write to meta has named them.
 	unrecordedCopies []runCopy
+	// uploadMutex guards unrecordedCopies during concurrent uploads.
+	uploadMutex sync.Mutex
 	// runRevisions maps the key of each input run to the revision at which its copies were listed.
 	runRevisions map[string]int64
 }

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"time"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/owner"
@@ -55,7 +54,8 @@ func (planner *Planner) ChooseLayout(ctx context.Context, driver *owner.Driver, 
 		}
 		if err = planner.reserveSpace(driver, layout, stores); err == nil {
 			layout.Plan.EstimatedWriteSeconds = layout.EstimateWriteSeconds(stores)
-			if layout.NeedsCombine && driver.KV.Gate.IsEnabled(clusterversion.CoarseRuns) {
+			layout.Plan.StripeCount = uint32(cmp.Or(planner.options.StripeCount, layout.ChooseStripeCount(stores)))
+			if layout.NeedsCombine {
 				layout.Plan.PartitionsPerSlice = sizing.ChoosePartitionsPerSlice(layout.Plan)
 			}
 			return layout, nil

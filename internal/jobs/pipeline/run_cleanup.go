@@ -13,6 +13,12 @@ import (
 
 const cleanupTimeout = 2 * time.Second
 
+func (task *execution) addUnrecordedCopy(unrecorded runCopy) {
+	task.uploadMutex.Lock()
+	defer task.uploadMutex.Unlock()
+	task.unrecordedCopies = append(task.unrecordedCopies, unrecorded)
+}
+
 // commitCheckpoint keeps the copies that work names from the moment that it may have committed.
 func (task *execution) commitCheckpoint(ctx context.Context, work worker.Checkpoint) error {
 	work.BeforeCommit = func() { task.unrecordedCopies = nil }

@@ -127,8 +127,19 @@ func (task *execution) fetchExtents(ctx context.Context, extents []*extent) erro
 		storeIDs := slices.Sorted(maps.Keys(batches))
 		errs := make([]error, len(storeIDs))
 		group, _ := concurrency.NewGroup(ctx, runtime, maxParallelFetches)
+		var monitor *transferMonitor
+		// After a failure, the other copy may be the unreadable one.
+		if len(failureCounts) == 0 && !task.Job.Plan.HasVolatileRuns {
+			monitor = newTransferMonitor(runtime, len(storeIDs))
+		}
 		for index, storeID := range storeIDs {
-			group.Go(func() error { errs[index] = task.fetchBatch(ctx, storeID, batches[storeID]); return nil })
+			group.Go(func() error {
+				monitor.runTransfer(ctx, uint64(len(batches[storeID])), func(ctx context.Context) bool {
+					errs[index] = task.fetchBatch(ctx, storeID, batches[storeID])
+					return errs[index] == nil
+				})
+				return nil
+			})
 		}
 		_ = group.Wait()
 		if ctx.Err() != nil {

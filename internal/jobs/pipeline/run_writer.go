@@ -2,14 +2,13 @@ package pipeline
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 
 	"rangefill/internal/encoding/segment"
-	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/runcopies"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -19,19 +18,25 @@ func (task *execution) makeRunName() string {
 	return fmt.Sprintf("run-%d-%d-%d-%d", task.Job.Id, task.Subtask.Id, task.Claim.FencingToken, task.runCount)
 }
 
-// writeRun stores the copies of data and records their stores in part. It gives up only when the
-// claim has ended or too few stores have space.
-func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []byte, entryCount uint64) error {
-	if err := faults.Reach(ctx, "worker."+queue.FormatKind(task.Subtask.Kind)+".before_write_run"); err != nil {
-		return err
-	}
-	file := &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(data)), Checksum: segment.Checksum(data)}
+// partUpload describes the write of one part of a run.
+type partUpload struct {
+	part            *pb.RunPart
+	data            []byte
+	entryCount      uint64
+	skipsClaimCheck bool
+	// writePart completes placement.
+	placement runcopies.Placement
+	// monitor may be nil.
+	monitor *transferMonitor
+}
+
+// writePart stores the copies of a part and records their stores in it. It gives up only when the
+// claim has ended or too few stores have space. It is safe for concurrent use.
+func (task *execution) writePart(ctx context.Context, upload partUpload) error {
+	part, placement, failureCounts := upload.part, upload.placement, map[uint64]int{}
+	file := &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(upload.data)), Checksum: segment.Checksum(upload.data)}
 	part.SizeBytes, part.Checksum = file.SizeBytes, file.Checksum
-	failureCounts := map[uint64]int{}
-	placement := runcopies.Placement{Seed: part.FileName, FailureCounts: failureCounts, IsSuspect: task.KV.IsStoreSuspect}
-	if task.Subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_COMBINE {
-		placement.Seed = queue.MakePartsPrefix(task.Job.Id, task.Subtask.Id)
-	}
+	placement.FailureCounts, placement.IsSuspect = failureCounts, task.KV.IsStoreSuspect
 	var backoff concurrency.Backoff
 	for {
 		stores, err := task.Stores.ListStores(ctx)
@@ -41,7 +46,6 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 		stores = slices.DeleteFunc(slices.Clone(stores), func(store *pb.StoreStatus) bool { return store.Store.IsLost })
 		missingCount := min(task.Job.Plan.GetRunCopyCount(), max(len(stores), 1)) - len(part.StoreIds)
 		if missingCount <= 0 {
-			task.FinishStage("write")
 			return nil
 		}
 		targets := placement.ChooseStores(stores, part.StoreIds, missingCount)
@@ -54,16 +58,23 @@ func (task *execution) writeRun(ctx context.Context, part *pb.RunPart, data []by
 		}
 		for _, storeID := range targets {
 			if failureCounts[storeID] == 0 {
-				task.unrecordedCopies = append(task.unrecordedCopies, runCopy{part.FileName, storeID})
+				task.addUnrecordedCopy(runCopy{part.FileName, storeID})
 			}
 		}
-		errs := task.uploadCopies(ctx, targets, func(index int) *pb.PutFileRequest {
+		makeRequest := func(index int) *pb.PutFileRequest {
 			// A merge reads the first copy while that works.
 			return &pb.PutFileRequest{
-				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.Job.Id, Claim: task.Claim, RowCount: entryCount, Data: data,
-				IsReadSoon: len(part.StoreIds)+index == 0, IsVolatile: task.Job.Plan.HasVolatileRuns,
+				File: file, Kind: pb.FileKind_FILE_KIND_RUN, JobId: task.Job.Id, Claim: task.Claim, RowCount: upload.entryCount, Data: upload.data,
+				IsReadSoon: len(part.StoreIds)+index == 0, IsVolatile: task.Job.Plan.HasVolatileRuns, SkipsClaimCheck: upload.skipsClaimCheck,
 			}
+		}
+		var errs []error
+		upload.monitor.runTransfer(ctx, file.SizeBytes, func(ctx context.Context) bool {
+			errs = task.uploadCopies(ctx, targets, makeRequest)
+			return errors.Join(errs...) == nil
 		})
+		// Only the first attempt is cancelled for its duration, so every upload can finish.
+		upload.monitor = nil
 		for index, err := range errs {
 			code := pb.GetErrorCode(err)
 			switch {

@@ -67,7 +67,9 @@ func (task *execution) runScan(ctx context.Context) error {
 				if run.Parts, err = task.sortAndWriteRun(ctx, name); err != nil {
 					return err
 				}
-				runBytes = run.Parts[0].SizeBytes
+				for _, part := range run.Parts {
+					runBytes += part.SizeBytes
+				}
 			}
 			work.Operations = []metakv.Operation{metakv.Put(queue.MakeRunKey(task.Job.Id, name), queue.Encode(run))}
 		}
@@ -114,17 +116,19 @@ func (task *execution) readRows(ctx context.Context) (nextKey []byte, run *Run, 
 	return span.StartKey, run, nil
 }
 
+// sortAndWriteRun uploads each stripe while it sorts the next ones.
 func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.RunPart, error) {
 	if err := faults.Reach(ctx, "worker.scan.before_sort"); err != nil {
 		return nil, err
 	}
-	buffers := task.buffers
-	part := &pb.RunPart{FileName: name, EndPartition: uint32(len(task.Plan.PartitionKeys)), PartitionsPerSlice: task.getPartitionsPerSlice()}
-	var digest sortrun.Digest
-	checker := task.target.NewChecker()
+	buffers, checker := task.buffers, task.target.NewChecker()
 	buffers.builder.OnSorted = checker.AddRecords
+	writer := task.newStripeWriter(ctx, name, task.getPartitionsPerSlice())
+	defer writer.cancelUploads()
+	var last sortrun.Stripe
 	err := task.Limits.Cores.RunUnit(ctx, func() error {
-		buffers.file, digest = buffers.builder.EncodeRun(buffers.file, selectSliceBoundaries(task.Plan, part), &buffers.merger)
+		boundaries := selectSliceBoundaries(task.Plan, writer.partitionsPerSlice)
+		last, buffers.file = buffers.builder.EncodeStripes(buffers.file, boundaries, writer.stripeLength, &buffers.merger, writer.startUpload)
 		return nil
 	})
 	if err == nil {
@@ -133,13 +137,13 @@ func (task *execution) sortAndWriteRun(ctx context.Context, name string) ([]*pb.
 	if err != nil {
 		return nil, err
 	}
-	if digest.RowCount != uint64(buffers.builder.Len()) {
-		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", worker.ErrDefect, digest.RowCount, buffers.builder.Len())
+	if entryCount := writer.entryCount + last.RowCount; entryCount != uint64(buffers.builder.Len()) {
+		return nil, fmt.Errorf("%w: a run has %d entries (expected %d)", worker.ErrDefect, entryCount, buffers.builder.Len())
 	}
 	task.FinishStage("sort")
-	return []*pb.RunPart{part}, task.Limits.Write.RunTransfer(ctx, task.Runtime, func() error {
-		return task.writeRun(ctx, part, buffers.file, digest.RowCount)
-	})
+	defer task.FinishStage("write")
+	writer.startUpload(last)
+	return writer.parts, writer.uploads.Wait()
 }
 
 // getPartitionsPerSlice reads the current plan, which the owner may have changed since the claim.
@@ -152,9 +156,9 @@ func (task *execution) getPartitionsPerSlice() (partitionCount uint32) {
 	return partitionCount
 }
 
-// selectSliceBoundaries returns the first key of every slice of a scan's part but the first.
-func selectSliceBoundaries(plan *queue.Plan, part *pb.RunPart) (boundaries [][]byte) {
-	stride := int(part.PartitionsPerSlice)
+// selectSliceBoundaries returns the first key of every slice of a scan's run but the first.
+func selectSliceBoundaries(plan *queue.Plan, partitionsPerSlice uint32) (boundaries [][]byte) {
+	stride := int(partitionsPerSlice)
 	if stride == 0 {
 		return plan.PartitionKeys[1:]
 	}

@@ -49,16 +49,17 @@ func makeIngestSubtasks(driver *owner.Driver) []*pb.Subtask {
 func MakeTargetSubtasks(driver *owner.Driver, kind pb.SubtaskKind, keyspaceIDs []uint32) (subtasks []*pb.Subtask) {
 	for _, keyspaceID := range keyspaceIDs {
 		ordered := owner.MakeSubtasks(kind, keys.MakeKeyspaceSpan(keyspaceID), driver.Plan.PartitionKeys, int(driver.Job.Plan.PartitionsPerSubtask))
-		subtasks = append(subtasks, interleaveSubtasks(ordered)...)
+		subtasks = append(subtasks, interleaveSubtasks(ordered, int(driver.Job.Plan.StripeCount))...)
 	}
 	return subtasks
 }
 
 // interleaveSubtasks orders subtasks so that workers advance through several regions of the index at
 // once. The cost per entry differs between regions, so in key order the rate so far would not predict
-// the remaining time.
-func interleaveSubtasks(subtasks []*pb.Subtask) (interleaved []*pb.Subtask) {
-	const regionCount = 7
+// the remaining time. Each stripe has equally many regions, so that all groups of stores serve merges.
+func interleaveSubtasks(subtasks []*pb.Subtask, stripeCount int) (interleaved []*pb.Subtask) {
+	const regionsPerStripe = 7
+	regionCount := regionsPerStripe * max(stripeCount, 1)
 	regionLength := (len(subtasks) + regionCount - 1) / regionCount
 	for offset := range regionLength {
 		for position := offset; position < len(subtasks); position += regionLength {
@@ -102,7 +103,7 @@ func SuperviseSubtasks(ctx context.Context, driver *owner.Driver, bisectScan own
 	if needsRunWork {
 		return createCombineSubtasks(ctx, driver, current.Runs)
 	}
-	if plan.PartitionsPerSlice == 0 && forecast.needsCombine(plan) && driver.KV.Gate.IsEnabled(clusterversion.CoarseRuns) {
+	if plan.PartitionsPerSlice == 0 && forecast.needsCombine(plan) {
 		return startCoarseRuns(ctx, driver, forecast)
 	}
 	if err := driver.SuperviseClaims(ctx, current); err != nil {

@@ -9,47 +9,94 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+// Each penalty exceeds the sum of the lower ones.
+const (
+	unpreferredPenalty = 1 << iota
+	sameZonePenalty
+	sameHostPenalty
+	unhealthyPenalty
+	failurePenalty
+)
+
+// StoreGroup is one of Count disjoint sets of stores, each with an equal share of every zone. The zero value is no group.
+type StoreGroup struct{ Index, Count int }
+
+func (group StoreGroup) listMembers(stores []*pb.StoreStatus) (isMember map[uint64]bool) {
+	if group.Count == 0 {
+		return nil
+	}
+	stores, isMember = slices.Clone(stores), map[uint64]bool{}
+	slices.SortFunc(stores, func(left, right *pb.StoreStatus) int {
+		return cmp.Or(cmp.Compare(left.Store.Zone, right.Store.Zone), cmp.Compare(left.Store.StoreId, right.Store.StoreId))
+	})
+	for position := group.Index; position < len(stores); position += group.Count {
+		isMember[stores[position].Store.StoreId] = true
+	}
+	return isMember
+}
+
 // Placement chooses the stores for the copies of a run file.
 type Placement struct {
-	// Seed orders equally good stores. The parts of a run share it, because the loss of any part loses the run.
+	// Seed orders equally good stores.
 	Seed string
 	// FailureCounts maps a store id to its failed attempts for this file.
 	FailureCounts map[uint64]int
 	IsSuspect     func(storeID uint64) bool
+	// ReadGroup is preferred for the first copy, which merges read.
+	ReadGroup StoreGroup
+	// LocalHost, if set, is preferred for one copy, which then crosses no network.
+	LocalHost string
 }
 
-// ChooseStores returns at most count stores that are not among holders. It prefers healthy stores, and then different zones.
-func (placement Placement) ChooseStores(stores []*pb.StoreStatus, holders []uint64, count int) []uint64 {
-	getRank := func(status *pb.StoreStatus) uint64 { return xxh3.HashStringSeed(placement.Seed, status.Store.StoreId) }
-	chosen := slices.Clone(holders)
-	for range count {
-		var zones []string
-		var candidates []*pb.StoreStatus
-		for _, store := range stores {
-			if slices.Contains(chosen, store.Store.StoreId) {
-				zones = append(zones, store.Store.Zone)
-			} else {
-				candidates = append(candidates, store)
-			}
+// ChooseStores returns at most count stores that are not among holders. It prefers healthy stores, different
+// hosts, different zones, and then the ReadGroup and the LocalHost.
+func (placement Placement) ChooseStores(stores []*pb.StoreStatus, holders []uint64, count int) (chosen []uint64) {
+	isGroupMember := placement.ReadGroup.listMembers(stores)
+	var zones, hosts []string
+	var candidates []*pb.StoreStatus
+	for _, status := range stores {
+		if store := status.Store; slices.Contains(holders, store.StoreId) {
+			zones, hosts = append(zones, store.Zone), append(hosts, store.GetHost())
+		} else {
+			candidates = append(candidates, status)
 		}
-		if len(candidates) == 0 {
-			break
-		}
-		getPenalty := func(status *pb.StoreStatus) int {
-			store, penalty := status.Store, 4*placement.FailureCounts[status.Store.StoreId]
-			if !store.IsAlive || store.IsDraining || status.Statistics.GetIsDiskFull() || status.Statistics.GetIsDiskStalled() || status.Statistics.GetIsDiskSlow() ||
-				placement.IsSuspect(store.StoreId) {
-				penalty += 2
+	}
+	// The first copy is chosen last, because its group has stores in every zone and the local host has not.
+	for len(chosen) < count && len(candidates) > 0 {
+		prefersGroup := isGroupMember != nil && (len(holders) == 0 && len(chosen) == count-1 || placement.LocalHost == "")
+		var bestPosition, bestPenalty int
+		var bestRank uint64
+		for position, status := range candidates {
+			store, host := status.Store, status.Store.GetHost()
+			penalty, rank := placement.computeHealthPenalty(status), xxh3.HashStringSeed(placement.Seed, store.StoreId)
+			if slices.Contains(hosts, host) {
+				penalty += sameHostPenalty
 			}
 			if slices.Contains(zones, store.Zone) {
-				penalty++
+				penalty += sameZonePenalty
 			}
-			return penalty
+			if prefersGroup && !isGroupMember[store.StoreId] || !prefersGroup && host != placement.LocalHost {
+				penalty += unpreferredPenalty
+			}
+			if position == 0 || cmp.Or(cmp.Compare(penalty, bestPenalty), cmp.Compare(rank, bestRank)) < 0 {
+				bestPosition, bestPenalty, bestRank = position, penalty, rank
+			}
 		}
-		best := slices.MinFunc(candidates, func(left, right *pb.StoreStatus) int {
-			return cmp.Or(cmp.Compare(getPenalty(left), getPenalty(right)), cmp.Compare(getRank(left), getRank(right)))
-		})
-		chosen = append(chosen, best.Store.StoreId)
+		best := candidates[bestPosition].Store
+		chosen, zones, hosts = append(chosen, best.StoreId), append(zones, best.Zone), append(hosts, best.GetHost())
+		candidates = slices.Delete(candidates, bestPosition, bestPosition+1)
 	}
-	return chosen[len(holders):]
+	if isGroupMember != nil {
+		slices.Reverse(chosen)
+	}
+	return chosen
+}
+
+func (placement Placement) computeHealthPenalty(status *pb.StoreStatus) int {
+	store, statistics := status.Store, status.Statistics
+	penalty := failurePenalty * placement.FailureCounts[store.StoreId]
+	if !store.IsAlive || store.IsDraining || statistics.GetIsDiskFull() || statistics.GetIsDiskStalled() || statistics.GetIsDiskSlow() || placement.IsSuspect(store.StoreId) {
+		penalty += unhealthyPenalty
+	}
+	return penalty
 }

@@ -3,7 +3,6 @@ package sizing
 import (
 	"context"
 	"errors"
-	"net"
 	"slices"
 
 	"rangefill/internal/cluster/kvclient"
@@ -137,8 +136,7 @@ func (layout *Layout) MakeEstimate(stores []*pb.StoreStatus, rowLimit uint64) *E
 }
 
 func identifyFileSystem(status *pb.StoreStatus) [2]string {
-	host, _, _ := net.SplitHostPort(status.Store.Address)
-	return [2]string{host, status.Statistics.GetDeviceId()}
+	return [2]string{status.Store.GetHost(), status.Statistics.GetDeviceId()}
 }
 
 // An ingest reaches these shares of a disk's peak write rate, without and under traffic (journal/build-forecast.md).

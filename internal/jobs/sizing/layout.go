@@ -79,6 +79,8 @@ type Options struct {
 	MaxMergeWidth int
 	// RunCopyCount is 1 for one unsynced copy of each run. Otherwise there are two.
 	RunCopyCount int
+	// StripeCount is the number of stripes per run.
+	StripeCount int
 }
 
 // Layout is the division of a job, before its targets have keyspaces.

@@ -3,13 +3,20 @@ package sizing
 // A job with more runs than one merge can read partitions in two levels. Its scans write coarse runs, whose slices
 // hold many partitions, and combines turn groups of those into runs with a slice per partition. See journal/two-level-shuffle.md.
 
-import "rangefill/internal/rpc/pb"
+import (
+	"math"
+
+	"rangefill/internal/rpc/pb"
+)
 
 const (
 	// The cost per key of a merge rises steeply above preferredCombinedRunCount sources.
 	preferredCombinedRunCount = 1024
 	// A combine fetches about this many coarse slices of each input per checkpoint.
 	coarseSlicesPerCheckpoint = 8
+	// The upload of a stripe, with its syncs, costs about as much as fetchesPerUpload requests of a merge.
+	fetchesPerUpload = 4
+	minStripeBytes   = 1 << 20
 )
 
 // GetCombinedRunCounts returns how many runs the combines should leave, and the most that keeps a margin below the merge width.
@@ -23,4 +30,15 @@ func GetCombinedRunCounts(plan *pb.JobPlan) (preferredCount, maxCount int) {
 func ChoosePartitionsPerSlice(plan *pb.JobPlan) uint32 {
 	combineCount, _ := GetCombinedRunCounts(plan)
 	return uint32(max(combineCount/coarseSlicesPerCheckpoint, 2))
+}
+
+// ChooseStripeCount returns the number of stripes per run that minimizes the cost of all uploads and fetches. See journal/striped-runs.md.
+func (layout *Layout) ChooseStripeCount(stores []*pb.StoreStatus) int {
+	liveCount := 0.0
+	for _, status := range stores {
+		if status.Store.IsAlive {
+			liveCount++
+		}
+	}
+	return max(min(int(math.Sqrt(liveCount/fetchesPerUpload)), int(layout.runBytes/minStripeBytes)/(len(layout.ScanKeys)+1)), 1)
 }

@@ -128,6 +128,13 @@ func (builder *RunBuilder) encodeBatch() {
 
 // EncodeRun returns the keys as a run, overwriting buffer. It resets merger.
 func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger *Merger) ([]byte, Digest) {
+	run, _ := builder.EncodeStripes(buffer, boundaries, len(boundaries)+1, merger, nil)
+	return run.Data, run.Digest
+}
+
+// EncodeStripes is EncodeRun for stripes of stripeLength partitions. It passes each stripe but the last to onStripe as
+// soon as it is complete. The stripes remain valid until the next use of nextBuffer.
+func (builder *RunBuilder) EncodeStripes(buffer []byte, boundaries [][]byte, stripeLength int, merger *Merger, onStripe func(Stripe)) (last Stripe, nextBuffer []byte) {
 	builder.finishBatch()
 	sources, expectedBytes := make([]io.Reader, len(builder.batches)), builder.encodedBytes+(len(boundaries)+1)*SliceOverheadBytes
 	for index, batch := range builder.batches {
@@ -137,7 +144,7 @@ func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger 
 	if cap(buffer) < expectedBytes {
 		buffer = make([]byte, 0, expectedBytes+expectedBytes/8)
 	}
-	builder.writer.Reset(buffer, boundaries)
+	builder.writer.resetStriped(buffer, boundaries, stripeLength, onStripe)
 	var common narrowing
 	if merger.Reset(sources); len(builder.rawBatches) > 0 {
 		common = builder.rawBatches[0].form
@@ -152,7 +159,10 @@ func (builder *RunBuilder) EncodeRun(buffer []byte, boundaries [][]byte, merger 
 	}
 	for {
 		if err := merger.Next(merged, 4*maxBlockRowCount); err == io.EOF {
-			return builder.writer.Finish()
+			if last = builder.writer.Finish(); cap(last.Data) > cap(buffer) {
+				buffer = last.Data
+			}
+			return last, buffer
 		} else if err != nil {
 			panic(fmt.Sprintf("sortrun: a batch does not decode after encoding: %v", err))
 		}

@@ -2,6 +2,7 @@
 //
 // A run is a manifest with one fixed-size entry per partition, one slice per partition, and the
 // seek indexes of the large slices. A slice is a sequence of blocks, each preceded by a header.
+// A run may be cut into stripes of adjacent partitions, each of which has that format.
 //
 // Invariants:
 //   - Partition i holds the keys in [boundaries[i-1], boundaries[i]); the first and the last are unbounded.
@@ -103,24 +104,47 @@ func (slice Slice) putManifestEntry(entry []byte) {
 	binary.LittleEndian.PutUint32(entry[32:], crc32.Update(formatVersion, crc32.IEEETable, entry[:32]))
 }
 
+// Stripe is the encoding of a run's partitions [FirstPartition, EndPartition).
+type Stripe struct {
+	FirstPartition, EndPartition int
+	Data                         []byte
+	Digest
+}
+
 // RunWriter builds a run in memory from sorted keys. Call Reset first.
 type RunWriter struct {
-	data       []byte
-	boundaries [][]byte
-	finished   []Slice
-	slice      Slice
-	seekIndex  seekIndexWriter
-	pending    block.Rows
+	boundaries   [][]byte
+	stripeLength int
+	onStripe     func(Stripe)
+	// The fields below describe the current stripe.
+	firstPartition, endPartition int
+	data                         []byte
+	finished                     []Slice
+	slice                        Slice
+	seekIndex                    seekIndexWriter
+	pending                      block.Rows
 }
 
 // Reset starts a run of len(boundaries)+1 partitions, overwriting buffer.
 func (writer *RunWriter) Reset(buffer []byte, boundaries [][]byte) {
-	writer.data = append(buffer[:0], make([]byte, (len(boundaries)+1)*manifestEntryBytes)...)
-	writer.boundaries, writer.finished = boundaries, writer.finished[:0]
-	writer.seekIndex.reset()
-	writer.slice = Slice{Offset: uint64(len(writer.data))}
-	writer.pending.Reset()
+	writer.resetStriped(buffer, boundaries, len(boundaries)+1, nil)
 }
+
+// resetStriped is Reset for stripes of stripeLength partitions. onStripe receives each but the last once it is complete.
+func (writer *RunWriter) resetStriped(buffer []byte, boundaries [][]byte, stripeLength int, onStripe func(Stripe)) {
+	writer.boundaries, writer.stripeLength, writer.onStripe = boundaries, stripeLength, onStripe
+	writer.pending.Reset()
+	writer.startStripe(buffer[:0], 0)
+}
+
+func (writer *RunWriter) startStripe(buffer []byte, firstPartition int) {
+	writer.firstPartition, writer.endPartition = firstPartition, min(firstPartition+writer.stripeLength, len(writer.boundaries)+1)
+	writer.data = append(buffer, make([]byte, (writer.endPartition-firstPartition)*manifestEntryBytes)...)
+	writer.finished, writer.slice = writer.finished[:0], Slice{Offset: uint64(len(writer.data))}
+	writer.seekIndex.reset()
+}
+
+func (writer *RunWriter) getPartition() int { return writer.firstPartition + len(writer.finished) }
 
 // AddKeys appends sorted keys that are not below any added earlier.
 func (writer *RunWriter) AddKeys(keys *block.Vector) {
@@ -130,7 +154,7 @@ func (writer *RunWriter) AddKeys(keys *block.Vector) {
 	rowsPerBlock := getRowsPerBlock(keys)
 	for from := 0; from < keys.Len(); {
 		end := keys.Len()
-		if partition := len(writer.finished); partition < len(writer.boundaries) {
+		if partition := writer.getPartition(); partition < len(writer.boundaries) {
 			end, _ = keys.Search(writer.boundaries[partition])
 		}
 		for from < end {
@@ -186,18 +210,28 @@ func (writer *RunWriter) finishSlice() {
 	writer.slice.Length = end - writer.slice.Offset
 	writer.slice.IndexOffset, writer.slice.IndexLength = writer.seekIndex.finishSlice()
 	writer.finished, writer.slice = append(writer.finished, writer.slice), Slice{Offset: end}
+	if partition := writer.getPartition(); partition == writer.endPartition && partition <= len(writer.boundaries) {
+		stripe := writer.finishStripe()
+		writer.startStripe(stripe.Data[len(stripe.Data):], partition)
+		writer.onStripe(stripe)
+	}
 }
 
-// Finish returns the run and the digest of all its keys.
-func (writer *RunWriter) Finish() (data []byte, total Digest) {
-	for len(writer.finished) <= len(writer.boundaries) {
+func (writer *RunWriter) finishStripe() Stripe {
+	stripe := Stripe{FirstPartition: writer.firstPartition, EndPartition: writer.endPartition}
+	for position, slice := range writer.finished {
+		slice.IndexOffset += uint64(len(writer.data))
+		slice.putManifestEntry(writer.data[position*manifestEntryBytes:])
+		stripe.Add(slice.Digest)
+	}
+	stripe.Data, writer.data = append(writer.data, writer.seekIndex.encoded...), nil
+	return stripe
+}
+
+// Finish returns the last stripe, which after Reset is the whole run.
+func (writer *RunWriter) Finish() Stripe {
+	for writer.getPartition() <= len(writer.boundaries) {
 		writer.finishSlice()
 	}
-	data, writer.data = writer.data, nil
-	for partition, slice := range writer.finished {
-		slice.IndexOffset += uint64(len(data))
-		slice.putManifestEntry(data[partition*manifestEntryBytes:])
-		total.Add(slice.Digest)
-	}
-	return append(data, writer.seekIndex.encoded...), total
+	return writer.finishStripe()
 }

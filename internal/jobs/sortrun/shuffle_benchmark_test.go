@@ -65,7 +65,7 @@ func BenchmarkShuffle(b *testing.B) {
 				for index := range sortedRuns {
 					writer.Reset(nil, boundaries)
 					writer.AddKeys(&sortedRuns[index])
-					run, _ := writer.Finish()
+					run := writer.Finish().Data
 					runs = append(runs, run)
 				}
 				for levelIndex, level := range shape.levels {
@@ -89,7 +89,7 @@ func BenchmarkShuffle(b *testing.B) {
 							}
 						}
 						if !isLast {
-							run, _ := writer.Finish()
+							run := writer.Finish().Data
 							runs = append(runs, run)
 						}
 					}

@@ -61,7 +61,7 @@ func TestMergedPartitionsEqualSortedInput(t *testing.T) {
 		random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
 		input := makeKeys(random, 10+random.IntN(1<<random.IntN(17)))
 		boundaries := slices.SortedFunc(slices.Values(input[:random.IntN(10)]), bytes.Compare)
-		var runs [][]byte
+		var stripes []Stripe
 		for keys := range slices.Chunk(input, 1+len(input)/(1+random.IntN(1<<random.IntN(6)))) {
 			builder.KeepsRawBatches = random.IntN(2) == 0
 			builder.Reset()
@@ -69,16 +69,22 @@ func TestMergedPartitionsEqualSortedInput(t *testing.T) {
 				builder.GetKeys().Append(key)
 				builder.SortFullBatch()
 			}
-			run, digest := builder.EncodeRun(nil, boundaries, new(Merger))
-			require.EqualValues(t, len(keys), digest.RowCount)
-			runs = append(runs, run)
+			var rowCount uint64
+			addStripe := func(stripe Stripe) { stripes, rowCount = append(stripes, stripe), rowCount+stripe.RowCount }
+			last, _ := builder.EncodeStripes(nil, boundaries, 1+random.IntN(12), new(Merger), addStripe)
+			addStripe(last)
+			require.EqualValues(t, len(keys), rowCount)
 		}
 		var actual [][]byte
 		for partition := range len(boundaries) + 1 {
 			var sources []io.Reader
 			var expectedDigest Digest
-			for _, run := range runs {
-				offset, length := LocateManifest(partition, partition+1)
+			for _, stripe := range stripes {
+				if partition < stripe.FirstPartition || partition >= stripe.EndPartition {
+					continue
+				}
+				run := stripe.Data
+				offset, length := LocateManifest(partition-stripe.FirstPartition, partition-stripe.FirstPartition+1)
 				manifest, err := DecodeManifest(run[offset : offset+length])
 				require.NoError(t, err)
 				expectedDigest.Add(manifest[0].Digest)

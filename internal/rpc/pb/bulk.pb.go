@@ -1228,6 +1228,8 @@ type PutFileRequest struct {
 	SourceStoreId uint64 `protobuf:"varint,9,opt,name=source_store_id,json=sourceStoreId,proto3" json:"source_store_id,omitempty"`
 	// The store passes the data on to these stores while it arrives, best effort.
 	ForwardStoreIds []uint64 `protobuf:"varint,10,rep,packed,name=forward_store_ids,json=forwardStoreIds,proto3" json:"forward_store_ids,omitempty"`
+	// For a stripe of a run: the store does not confirm the claim, because the stores of another stripe do.
+	SkipsClaimCheck bool `protobuf:"varint,30,opt,name=skips_claim_check,json=skipsClaimCheck,proto3" json:"skips_claim_check,omitempty"`
 	unknownFields   protoimpl.UnknownFields
 	sizeCache       protoimpl.SizeCache
 }
@@ -1330,6 +1332,13 @@ func (x *PutFileRequest) GetForwardStoreIds() []uint64 {
 		return x.ForwardStoreIds
 	}
 	return nil
+}
+
+func (x *PutFileRequest) GetSkipsClaimCheck() bool {
+	if x != nil {
+		return x.SkipsClaimCheck
+	}
+	return false
 }
 
 type FileExtent struct {
@@ -2093,7 +2102,7 @@ const file_bulk_proto_rawDesc = "" +
 	"\x05error\x18\x01 \x01(\v2\x10.rangefill.ErrorR\x05error\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1d\n" +
 	"\n" +
-	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\xee\x02\n" +
+	"size_bytes\x18\x03 \x01(\x04R\tsizeBytes\"\x9a\x03\n" +
 	"\x0ePutFileRequest\x12,\n" +
 	"\x04file\x18\x01 \x01(\v2\x18.rangefill.FileReferenceR\x04file\x12'\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x13.rangefill.FileKindR\x04kind\x12\x15\n" +
@@ -2107,7 +2116,8 @@ const file_bulk_proto_rawDesc = "" +
 	"isVolatile\x12&\n" +
 	"\x0fsource_store_id\x18\t \x01(\x04R\rsourceStoreId\x12*\n" +
 	"\x11forward_store_ids\x18\n" +
-	" \x03(\x04R\x0fforwardStoreIds\"P\n" +
+	" \x03(\x04R\x0fforwardStoreIds\x12*\n" +
+	"\x11skips_claim_check\x18\x1e \x01(\bR\x0fskipsClaimCheck\"P\n" +
 	"\n" +
 	"FileExtent\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +

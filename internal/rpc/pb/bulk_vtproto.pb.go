@@ -513,6 +513,7 @@ func (m *PutFileRequest) CloneVT() *PutFileRequest {
 	r.IsReadSoon = m.IsReadSoon
 	r.IsVolatile = m.IsVolatile
 	r.SourceStoreId = m.SourceStoreId
+	r.SkipsClaimCheck = m.SkipsClaimCheck
 	if rhs := m.Data; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1507,6 +1508,9 @@ func (this *PutFileRequest) EqualVT(that *PutFileRequest) bool {
 		if vx != vy {
 			return false
 		}
+	}
+	if this.SkipsClaimCheck != that.SkipsClaimCheck {
+		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -3053,6 +3057,18 @@ func (m *PutFileRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.SkipsClaimCheck {
+		i--
+		if m.SkipsClaimCheck {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x1
+		i--
+		dAtA[i] = 0xf0
+	}
 	if len(m.ForwardStoreIds) > 0 {
 		var pksize2 int
 		for _, num := range m.ForwardStoreIds {
@@ -4245,6 +4261,9 @@ func (m *PutFileRequest) SizeVT() (n int) {
 			l += protohelpers.SizeOfVarint(uint64(e))
 		}
 		n += 1 + protohelpers.SizeOfVarint(uint64(l)) + l
+	}
+	if m.SkipsClaimCheck {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7665,6 +7684,26 @@ func (m *PutFileRequest) UnmarshalVT(dAtA []byte) error {
 			} else {
 				return fmt.Errorf("proto: wrong wireType = %d for field ForwardStoreIds", wireType)
 			}
+		case 30:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field SkipsClaimCheck", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.SkipsClaimCheck = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

@@ -6,7 +6,7 @@ import "google.golang.org/protobuf/encoding/protowire"
 func (request *PutFileRequest) CopyHeader() *PutFileRequest {
 	return &PutFileRequest{
 		File: request.File, Kind: request.Kind, JobId: request.JobId, Claim: request.Claim, RowCount: request.RowCount, IsReadSoon: request.IsReadSoon,
-		IsVolatile: request.IsVolatile, SourceStoreId: request.SourceStoreId, ForwardStoreIds: request.ForwardStoreIds,
+		IsVolatile: request.IsVolatile, SourceStoreId: request.SourceStoreId, ForwardStoreIds: request.ForwardStoreIds, SkipsClaimCheck: request.SkipsClaimCheck,
 	}
 }
 

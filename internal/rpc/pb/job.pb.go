@@ -553,8 +553,10 @@ type JobPlan struct {
 	EstimatedWriteSeconds float32 `protobuf:"fixed32,41,opt,name=estimated_write_seconds,json=estimatedWriteSeconds,proto3" json:"estimated_write_seconds,omitempty"`
 	// RunPart.partitions_per_slice of the runs that scans write from now on.
 	PartitionsPerSlice uint32 `protobuf:"varint,60,opt,name=partitions_per_slice,json=partitionsPerSlice,proto3" json:"partitions_per_slice,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The number of parts into which a scan cuts a run that is not coarse. 0 = 1.
+	StripeCount   uint32 `protobuf:"varint,61,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -702,6 +704,13 @@ func (x *JobPlan) GetEstimatedWriteSeconds() float32 {
 func (x *JobPlan) GetPartitionsPerSlice() uint32 {
 	if x != nil {
 		return x.PartitionsPerSlice
+	}
+	return 0
+}
+
+func (x *JobPlan) GetStripeCount() uint32 {
+	if x != nil {
+		return x.StripeCount
 	}
 	return 0
 }
@@ -1754,7 +1763,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x83\x06\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xa6\x06\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1774,7 +1783,8 @@ const file_job_proto_rawDesc = "" +
 	"\x13estimated_run_bytes\x18\x16 \x01(\x04R\x11estimatedRunBytes\x12!\n" +
 	"\ftarget_count\x18\x17 \x01(\rR\vtargetCount\x126\n" +
 	"\x17estimated_write_seconds\x18) \x01(\x02R\x15estimatedWriteSeconds\x120\n" +
-	"\x14partitions_per_slice\x18< \x01(\rR\x12partitionsPerSlice\"N\n" +
+	"\x14partitions_per_slice\x18< \x01(\rR\x12partitionsPerSlice\x12!\n" +
+	"\fstripe_count\x18= \x01(\rR\vstripeCount\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +

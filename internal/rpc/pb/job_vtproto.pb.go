@@ -81,6 +81,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.TargetCount = m.TargetCount
 	r.EstimatedWriteSeconds = m.EstimatedWriteSeconds
 	r.PartitionsPerSlice = m.PartitionsPerSlice
+	r.StripeCount = m.StripeCount
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -523,6 +524,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.PartitionsPerSlice != that.PartitionsPerSlice {
+		return false
+	}
+	if this.StripeCount != that.StripeCount {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1305,6 +1309,13 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StripeCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xe8
 	}
 	if m.PartitionsPerSlice != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.PartitionsPerSlice))
@@ -2484,6 +2495,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.PartitionsPerSlice != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.PartitionsPerSlice))
 	}
+	if m.StripeCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripeCount))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3527,6 +3541,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.PartitionsPerSlice |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 61:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StripeCount", wireType)
+			}
+			m.StripeCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StripeCount |= uint32(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

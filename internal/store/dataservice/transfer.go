@@ -103,7 +103,7 @@ func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc
 			return err
 		}
 	}
-	if request.Kind == pb.FileKind_FILE_KIND_RUN {
+	if request.Kind == pb.FileKind_FILE_KIND_RUN && !request.SkipsClaimCheck {
 		if err := service.confirmClaim(ctx, request.Claim); err != nil {
 			return err
 		}

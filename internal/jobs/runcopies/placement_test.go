@@ -1,0 +1,52 @@
+package runcopies
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/rpc/pb"
+)
+
+// makeStores returns stores whose ids are their indexes, two on each host.
+func makeStores(hostCount, zoneCount int) (stores []*pb.StoreStatus) {
+	for index := range 2 * hostCount {
+		stores = append(stores, &pb.StoreStatus{Store: &pb.StoreAddress{
+			StoreId: uint64(index), IsAlive: true, Address: fmt.Sprintf("host-%d:%d", index/2, index), Zone: fmt.Sprint(index / 2 % zoneCount),
+		}})
+	}
+	return stores
+}
+
+func TestCopiesAreOnDifferentHostsAndZones(t *testing.T) {
+	for _, zoneCount := range []int{1, 3} {
+		stores := makeStores(18, zoneCount)
+		for seed := range 200 {
+			placement := Placement{Seed: fmt.Sprint(seed), IsSuspect: func(uint64) bool { return false }}
+			if seed%2 == 0 {
+				placement.ReadGroup = StoreGroup{Index: seed % 3, Count: 3}
+			}
+			if seed%4 < 2 {
+				placement.LocalHost = stores[seed%len(stores)].Store.GetHost()
+			}
+			chosen := placement.ChooseStores(stores, nil, 2)
+			first, second := stores[chosen[0]].Store, stores[chosen[1]].Store
+			require.NotEqual(t, first.GetHost(), second.GetHost())
+			require.True(t, zoneCount == 1 || first.Zone != second.Zone)
+			local := first
+			if members := placement.ReadGroup.listMembers(stores); members != nil {
+				require.True(t, members[first.StoreId], "the first copy is in the group")
+				local = second
+			}
+			require.True(t, placement.LocalHost == "" || local.GetHost() == placement.LocalHost)
+		}
+	}
+}
+
+func TestUnhealthyLocalStoresGetNoCopy(t *testing.T) {
+	placement := Placement{LocalHost: "host-0", IsSuspect: func(storeID uint64) bool { return storeID < 2 }}
+	for _, storeID := range placement.ChooseStores(makeStores(3, 1), nil, 2) {
+		require.GreaterOrEqual(t, storeID, uint64(2))
+	}
+}
