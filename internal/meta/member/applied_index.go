@@ -1,8 +1,8 @@
 package member
 
 // No checksum covers the index up to which etcd's database has applied its log. With a higher one, etcd would vote and
-// lead, but apply nothing. etcd syncs an entry or a snapshot before it applies it, so an intact index never exceeds the log.
-// A sole survivor instead resumes after the last write to a key, whose index has a checksum.
+// lead, but apply nothing. But etcd applies committed entries while it saves them, so after a crash an intact index can
+// exceed the log too. The index of the last write to a key has a checksum, and tells the two apart.
 
 import (
 	"encoding/binary"
@@ -18,11 +18,19 @@ import (
 	"rangefill/internal/meta/recordstore"
 )
 
-func checkAppliedIndex(server *etcdserver.EtcdServer, lastLogIndex uint64) error {
-	if appliedIndex, _ := schema.ReadConsistentIndex(server.Backend().ReadTx()); appliedIndex > lastLogIndex {
-		return fmt.Errorf("applied_index=%d exceeds last_log_index=%d", appliedIndex, lastLogIndex)
+// checkAppliedIndex fails for an index beyond the log, unless the last write is beyond it too. It then also returns the index of
+// that write if the member can resume after it, and otherwise 0.
+func checkAppliedIndex(server *etcdserver.EtcdServer, snapshotIndex, lastLogIndex uint64) (resumeIndex uint64, _ error) {
+	appliedIndex, _ := schema.ReadConsistentIndex(server.Backend().ReadTx())
+	lastWriteIndex := recordstore.ReadLastWriteIndex(server.Backend())
+	if appliedIndex <= lastLogIndex || lastWriteIndex > lastLogIndex && appliedIndex >= lastWriteIndex {
+		return 0, nil
 	}
-	return nil
+	// Below snapshotIndex, the database may be one that etcd had to replace by a received one.
+	if lastWriteIndex >= snapshotIndex {
+		resumeIndex = lastWriteIndex
+	}
+	return resumeIndex, fmt.Errorf("applied_index=%d exceeds last_log_index=%d, with last_write_index=%d", appliedIndex, lastLogIndex, lastWriteIndex)
 }
 
 // selectAppliedIndex returns an index after which the log holds no write that the database has. If lastWriteIndex is known, the database
@@ -46,6 +54,21 @@ func (member *Member) repairAppliedIndex() error {
 		return err
 	}
 	_ = log.Close() // It is read-only.
+	return member.updateAppliedIndex(func(appliedIndex, lastWriteIndex uint64) uint64 {
+		corrected := selectAppliedIndex(appliedIndex, lastWriteIndex, snapshot.GetIndex(), logEnd.Index)
+		switch attributes := []any{"applied_index", appliedIndex, "last_write_index", lastWriteIndex, "last_log_index", logEnd.Index}; {
+		case corrected == appliedIndex:
+		case appliedIndex > logEnd.Index && corrected == logEnd.Index:
+			member.config.Logger.Error("the database is ahead of the log; the recovery applies no entry", attributes...)
+		case appliedIndex > logEnd.Index || appliedIndex < lastWriteIndex:
+			member.config.Logger.Error("the recovery corrects a damaged applied index", attributes...)
+		}
+		return corrected
+	})
+}
+
+// updateAppliedIndex stores the result of selectIndex in the database, which etcd must have closed.
+func (member *Member) updateAppliedIndex(selectIndex func(appliedIndex, lastWriteIndex uint64) uint64) error {
 	database, err := bbolt.Open(member.getDatabasePath(), 0o600, &bbolt.Options{Timeout: time.Second, NoFreelistSync: true})
 	if err != nil {
 		return err
@@ -61,15 +84,9 @@ func (member *Member) repairAppliedIndex() error {
 		return nil
 	}
 	appliedIndex := binary.BigEndian.Uint64(bucket.Get(schema.MetaConsistentIndexKeyName))
-	lastWriteIndex := recordstore.DecodeLastWriteIndex(bucket.Get(recordstore.DigestKey))
-	corrected := selectAppliedIndex(appliedIndex, lastWriteIndex, snapshot.GetIndex(), logEnd.Index)
-	switch attributes := []any{"applied_index", appliedIndex, "last_write_index", lastWriteIndex, "last_log_index", logEnd.Index}; {
-	case corrected == appliedIndex:
+	corrected := selectIndex(appliedIndex, recordstore.DecodeLastWriteIndex(bucket.Get(recordstore.DigestKey)))
+	if corrected == appliedIndex {
 		return nil
-	case appliedIndex > logEnd.Index && corrected == logEnd.Index:
-		member.config.Logger.Error("the database is ahead of the log; the recovery applies no entry", attributes...)
-	case appliedIndex > logEnd.Index || appliedIndex < lastWriteIndex:
-		member.config.Logger.Error("the recovery corrects a damaged applied index", attributes...)
 	}
 	return errors.Join(bucket.Put(schema.MetaConsistentIndexKeyName, binary.BigEndian.AppendUint64(nil, corrected)), transaction.Commit())
 }

@@ -2,13 +2,18 @@ package member
 
 import (
 	"bytes"
+	"context"
 	"encoding/binary"
 	"os"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"google.golang.org/grpc"
+
+	"rangefill/internal/cluster/metakv"
 )
 
 // The stores accept a survivor that has their position, so it must apply every earlier entry, and apply it once.
@@ -56,4 +61,34 @@ func TestSurvivorWithWrongAppliedIndexAppliesEachEntryOnce(t *testing.T) {
 			require.Equal(t, lastRevision, response.Header.Revision)
 		})
 	}
+}
+
+// A crash leaves such an index if etcd has applied entries without a write before it has saved them. So does a flipped bit.
+func TestFollowerWithIndexBeyondLogResumesAfterLastWrite(t *testing.T) {
+	t.Parallel()
+	members, pool := startStoppableCluster(t, 1<<30)
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	_, err := leaseCluster{pool: pool}.connectStore(members[2].Member).Commit(ctx, nil, metakv.Put("key", nil))
+	require.NoError(t, err)
+	memberID := members[2].identity.getIdentity().MemberID
+	members[2].stopMember()
+	changeTable(t, members[2].Member, schema.Meta, func(key, value []byte) ([]byte, []byte) {
+		if bytes.Equal(key, schema.MetaConsistentIndexKeyName) {
+			binary.BigEndian.PutUint64(value, binary.BigEndian.Uint64(value)+1000)
+		}
+		return key, value
+	})
+
+	restarted, err := New(members[2].config)
+	require.NoError(t, err)
+	runContext, stopRun := context.WithCancel(ctx)
+	defer stopRun()
+	require.ErrorContains(t, restarted.Run(runContext, nil, func(grpc.ServiceRegistrar) {}, stopRun), "resumes after that write")
+	require.False(t, restarted.identity.getIdentity().IsDamaged)
+	require.NoError(t, restarted.updateAppliedIndex(func(appliedIndex, lastWriteIndex uint64) uint64 {
+		require.Equal(t, lastWriteIndex, appliedIndex)
+		return appliedIndex
+	}))
+	require.Equal(t, memberID, restarted.identity.getIdentity().MemberID)
 }

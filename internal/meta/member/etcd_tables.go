@@ -33,11 +33,17 @@ func (member *Member) reopenEtcd(ctx context.Context, lastLogIndex uint64) (*etc
 	if err != nil {
 		return nil, err
 	}
-	if err := errors.Join(checkAppliedIndex(server, lastLogIndex), checkMemberTable(server, snapshot.GetConfState()), checkLeaseTable(context.WithoutCancel(ctx), server)); err != nil {
-		server.Cleanup()
-		return nil, errors.Join(fmt.Errorf("%w: %w", err, errDamaged), member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
+	resumeIndex, indexErr := checkAppliedIndex(server, snapshot.GetIndex(), lastLogIndex)
+	tableErr := errors.Join(checkMemberTable(server, snapshot.GetConfState()), checkLeaseTable(context.WithoutCancel(ctx), server))
+	if indexErr == nil && tableErr == nil {
+		return server, nil
 	}
-	return server, nil
+	server.Cleanup()
+	if tableErr == nil && resumeIndex != 0 {
+		// etcd has read the index, and keeps its log locked.
+		return nil, errors.Join(fmt.Errorf("%w; the next start resumes after that write", indexErr), member.updateAppliedIndex(func(_, _ uint64) uint64 { return resumeIndex }))
+	}
+	return nil, errors.Join(fmt.Errorf("%w: %w", errors.Join(indexErr, tableErr), errDamaged), member.identity.updateIdentity(func(next *identity) { next.IsDamaged = true }))
 }
 
 // checkMemberTable keeps a member from counting a quorum among the wrong voters. etcd can overwrite the configuration in a

@@ -88,6 +88,17 @@ func DecodeLastWriteIndex(value []byte) uint64 {
 	return 0
 }
 
+// ReadLastWriteIndex is DecodeLastWriteIndex for an open database.
+func ReadLastWriteIndex(database backend.Backend) uint64 {
+	transaction := database.BatchTx()
+	transaction.LockOutsideApply()
+	defer transaction.Unlock()
+	if _, values := transaction.UnsafeRange(schema.Meta, DigestKey, nil, 0); len(values) > 0 {
+		return DecodeLastWriteIndex(values[0])
+	}
+	return 0
+}
+
 // applyRecord takes a put or a deletion that etcd is writing in transaction.
 func (digest *keyDigest) applyRecord(transaction backend.UnsafeWriter, revisionKey, record []byte) {
 	var pair mvccpb.KeyValue
