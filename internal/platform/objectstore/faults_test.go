@@ -161,6 +161,24 @@ func TestLossOfCredentialsIsRetried(t *testing.T) {
 	require.ErrorIs(t, listObject(), ErrUnavailable)
 }
 
+func TestHungCredentialProcessIsAbandoned(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "credentials")
+	useObjectServer(t, nil)
+	useEnvironment(t, "AWS_ACCESS_KEY_ID=", "AWS_SECRET_ACCESS_KEY=", "AWS_ACCESS_KEY=", "AWS_SECRET_KEY=", "AWS_PROFILE=default", "AWS_SHARED_CREDENTIALS_FILE="+path)
+	defer SetS3IdleTimeout(SetS3IdleTimeout(200 * time.Millisecond))
+	// The process ends when the test removes its script.
+	script := "while [ -e $0 ]; do sleep 0.1; done; echo '{\"Version\": 1, \"AccessKeyId\": \"id\", \"SecretAccessKey\": \"key\"}'"
+	require.NoError(t, os.WriteFile(path+".sh", []byte(script), 0o600))
+	require.NoError(t, os.WriteFile(path, []byte("[default]\ncredential_process = /bin/sh "+path+".sh\n"), 0o600))
+	_, err := ListObjects(t.Context(), "s3://bucket/a")
+	require.ErrorIs(t, err, ErrUnavailable)
+	require.NoError(t, os.WriteFile(path, []byte("[default]\naws_access_key_id=id\naws_secret_access_key=key\n"), 0o600))
+	require.NoError(t, RetryWhileUnavailable(t.Context(), concurrency.System, func() error {
+		_, err := ListObjects(t.Context(), "s3://bucket/a")
+		return err
+	}))
+}
+
 // The server lets anyone write, and hides its objects from anonymous requests.
 func TestFailedProfileWritesNothingAndProvesNoAbsence(t *testing.T) {
 	var writeCount atomic.Int64

@@ -25,7 +25,7 @@ const (
 	credentialFailureDuration = time.Minute
 )
 
-// s3IdleTimeout ends a connection on which a read or a write transfers nothing.
+// s3IdleTimeout ends a connection on which a read or a write transfers nothing, and the wait for the AWS profile.
 var s3IdleTimeout = time.Minute
 
 // s3Client is replaced after s3ClientLifetime, so that a running process finds rotated credentials.
@@ -72,7 +72,7 @@ func newS3Client() (*minio.Core, error) {
 		return idleTimeoutConnection{connection, idleTimeout}, nil
 	}
 	return minio.NewCore(endpoint.Host, &minio.Options{
-		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &profileProvider{}}),
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &profileProvider{timeout: idleTimeout}}),
 		Secure: endpoint.Scheme == "https", Region: cmp.Or(os.Getenv("AWS_REGION"), os.Getenv("AWS_DEFAULT_REGION")), Transport: anonymousGuard{transport},
 	})
 }
@@ -121,13 +121,35 @@ var profileHistory struct {
 }
 
 // profileProvider updates profileHistory. The chain of providers discards its error, and sends an anonymous request.
-type profileProvider struct{ credentials.FileAWSCredentials }
+type profileProvider struct {
+	credentials.FileAWSCredentials
+	timeout time.Duration
+}
+
+// retrieveWithTimeout abandons a credential_process that does not end, which the library would await forever.
+func (provider *profileProvider) retrieveWithTimeout(credentialContext *credentials.CredContext) (credentials.Value, error) {
+	var value credentials.Value
+	attempt, finished := credentials.FileAWSCredentials{}, make(chan error, 1)
+	go func() {
+		var err error
+		value, err = attempt.RetrieveWithCredContext(credentialContext)
+		finished <- err
+	}()
+	select {
+	case err := <-finished:
+		provider.FileAWSCredentials = attempt
+		return value, err
+	case <-time.After(provider.timeout):
+		provider.FileAWSCredentials = credentials.FileAWSCredentials{}
+		return credentials.Value{}, os.ErrDeadlineExceeded
+	}
+}
 
 // RetrieveWithCredContext implements credentials.Provider.
 func (provider *profileProvider) RetrieveWithCredContext(credentialContext *credentials.CredContext) (credentials.Value, error) {
-	value, err := provider.FileAWSCredentials.RetrieveWithCredContext(credentialContext)
+	value, err := provider.retrieveWithTimeout(credentialContext)
 	pathErr, isPathError := errors.AsType[*fs.PathError](err)
-	hasProcessFailed := errors.As(err, new(*exec.ExitError)) || isPathError && pathErr.Op == "fork/exec"
+	hasProcessFailed := errors.As(err, new(*exec.ExitError)) || isPathError && pathErr.Op == "fork/exec" || errors.Is(err, os.ErrDeadlineExceeded)
 	profileHistory.Lock()
 	defer profileHistory.Unlock()
 	if value.AccessKeyID != "" {
