@@ -61,6 +61,7 @@ that can be read in two ways is an error that names the flag which decides it.`,
 	flags.StringVar(&options.Encoding, "encoding", "", "character set of files without a byte order mark (default utf-8)")
 	flags.StringVar(&options.DecimalSeparator, "decimal-separator", "", ". or , (default: detect)")
 	flags.StringVar(&options.BlankRows, "blank-rows", "", "keep or skip the lines whose fields are all empty or spaces (default: skip unless one is a valid row)")
+	flags.StringVar(&options.BitValues, "bit-values", "", "bytes (as MySQL exports a BIT column) or decimal (default: detect)")
 	flags.StringVar(&options.Backslash, "backslash", "", `escape (decode \n, \t and \\, as database exports write them) or literal (default: literal unless ambiguous)`)
 	flags.StringVar(&options.DateOrder, "date-order", "", "dmy or mdy, for dates such as 01/02/2027 (default: detect per value)")
 	for _, name := range []string{"temp-dir", "memory-bytes"} {

@@ -127,3 +127,6 @@ var IgnoredRollbacks = Feature{Name: "the early reply of a job that has timed ou
 
 // BlankImportRows is csvinput.BlankRowsKeep. An earlier worker would skip those rows.
 var BlankImportRows = Feature{Name: "--blank-rows keep", MinVersion: 7}
+
+// ImportedBitBytes is csvinput.BitValuesBytes. An earlier worker would read the byte of a digit as that number.
+var ImportedBitBytes = Feature{Name: "--bit-values bytes", MinVersion: 8}

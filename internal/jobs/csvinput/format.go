@@ -42,6 +42,8 @@ type Format struct {
 	Backslash string
 	// BlankRows is BlankRowsKeep if a record with only blank fields is a row, or "skip".
 	BlankRows string
+	// BitValues is BitValuesBytes if a BIT value is written as its bytes, or "decimal".
+	BitValues string `json:",omitempty"`
 }
 
 // Validate checks the values of the fields.
@@ -60,6 +62,9 @@ func (format Format) Validate() error {
 	}
 	if !slices.Contains([]string{"", BlankRowsKeep, blankRowsSkip}, format.BlankRows) {
 		return fmt.Errorf("blank rows=%q (expected %s or %s)", format.BlankRows, BlankRowsKeep, blankRowsSkip)
+	}
+	if !slices.Contains([]string{"", BitValuesBytes, bitValuesDecimal}, format.BitValues) {
+		return fmt.Errorf("bit values=%q (expected %s or %s)", format.BitValues, BitValuesBytes, bitValuesDecimal)
 	}
 	if _, err := htmlindex.Get(format.Encoding); err != nil && format.Encoding != "" {
 		return fmt.Errorf("encoding=%q (expected a name such as utf-8 or windows-1252)", format.Encoding)

@@ -240,7 +240,7 @@ func (layout *layout) checkFirstLine(codec *rowcodec.Table, data []byte) error {
 	if len(bytes.TrimSpace(remaining)) == 0 && layout.hasCarriageReturnInFirstLine(data) {
 		return &InputError{Path: layout.path, Line: 1, Err: errMixedLineEnds}
 	}
-	mayHoldZeroBytes := layout.Encoding != "" || slices.ContainsFunc(codec.Columns, isBinary)
+	mayHoldZeroBytes := layout.Encoding != "" || layout.BitValues == BitValuesBytes || slices.ContainsFunc(codec.Columns, isBinary)
 	if !mayHoldZeroBytes && bytes.IndexByte(data[:min(len(line)+2, len(data))], 0) >= 0 {
 		return &InputError{Path: layout.path, Line: 1, Err: errors.New("the line has a NUL byte; pass --encoding utf-16le or utf-16be, or utf-8 if it is data")}
 	}

@@ -169,6 +169,10 @@ func (converter *rowConverter) mayBeNull(text string) bool {
 
 func (converter *rowConverter) convertField(fieldNumber, columnIndex int, text string, isQuoted bool) error {
 	column := converter.codec.Columns[columnIndex]
+	if field, err := converter.convertBitBytes(column, text); field != nil || err != nil {
+		converter.setField(columnIndex, field)
+		return err
+	}
 	location := valueLocation{recordLocation: converter.location, fieldNumber: fieldNumber, columnName: column.Descriptor.Name, text: text}
 	isNull, err := converter.detectNull(column, location, isQuoted)
 	if err != nil {

@@ -49,6 +49,11 @@ func BeginSubmission(ctx context.Context, meta *metaclient.Client, kv *kvclient.
 			return nil, err
 		}
 	}
+	if format.BitValues == csvinput.BitValuesBytes {
+		if err := meta.RequireFeature(ctx, clusterversion.ImportedBitBytes); err != nil {
+			return nil, err
+		}
+	}
 	details, err := csvinput.MakeDetails(table.Table, format)
 	if err != nil {
 		return nil, err
