@@ -293,7 +293,7 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 	if err = session.transaction.BeginStatement(ctx); err == nil {
 		result, err = session.runStatement(ctx, session.transaction, kind, run)
 	}
-	for startTime := time.Now(); errors.Is(err, sqltable.ErrStatementOutdated) && writer.Reset() || session.skipTakenValues(ctx, err, startTime); {
+	for startTime := time.Now(); errors.Is(err, sqltable.ErrStatementOutdated) && writer.Reset() || session.skipTakenValues(ctx, &err, startTime); {
 		session.undoAttempt(ctx)
 		session.ClearWarnings()
 		session.transaction.RepeatStatement()
@@ -347,7 +347,7 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 		case errors.Is(err, errFailedRemotely):
 			isLocal = true
 		case sqltable.IsRetryable(err) && (attempt < minRetryCount || time.Since(startTime) < retryTimeout):
-		case session.skipTakenValues(ctx, err, startTime):
+		case session.skipTakenValues(ctx, &err, startTime):
 		default:
 			return result, err
 		}
@@ -367,8 +367,14 @@ func (session *Session) runAutocommit(ctx *sql.Context, kind sqltable.StatementK
 }
 
 // skipTakenValues reports whether the statement is to run again with other AUTO_INCREMENT values.
-func (session *Session) skipTakenValues(ctx *sql.Context, cause error, startTime time.Time) bool {
-	return errors.Is(cause, sqltable.ErrGeneratedValueTaken) && time.Since(startTime) < retryTimeout && session.statement.SkipTakenValues(ctx) == nil
+// If it cannot read the taken values, it replaces the statement's error, cause, with the reason.
+func (session *Session) skipTakenValues(ctx *sql.Context, cause *error, startTime time.Time) bool {
+	if !errors.Is(*cause, sqltable.ErrGeneratedValueTaken) || time.Since(startTime) >= retryTimeout {
+		return false
+	}
+	err := session.statement.SkipTakenValues(ctx)
+	*cause = cmp.Or(err, *cause)
+	return err == nil
 }
 
 func (session *Session) tryAutocommit(ctx *sql.Context, transaction *sqltable.Transaction, kind sqltable.StatementKind, run statementFunction) (types.OkResult, error) {
