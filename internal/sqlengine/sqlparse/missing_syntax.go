@@ -109,6 +109,24 @@ func parseAliasedDelete(ctx context.Context, statement *Statement) ast.Statement
 	return tree
 }
 
+var errArrayCast = sqlerror.NewNotSupported("a multi-valued index, CAST(... ARRAY); store the elements as rows of another table")
+
+// hasArrayCast reports whether a definition has CAST(... AS type ARRAY). The parser takes ARRAY for a character set.
+func (source *source) hasArrayCast() bool {
+	if !source.matchesAt(0, "CREATE|ALTER") {
+		return false
+	}
+	for index := range source.tokens {
+		if source.matchesAt(index, "CAST", "(") {
+			operands := source.listOuterTokens(index + 2)
+			if len(operands) > 1 && source.matchesAt(operands[len(operands)-2], "ARRAY", ")") {
+				return true
+			}
+		}
+	}
+	return false
+}
+
 // hasAliasAfterSet reports whether an INSERT has AS after its SET clause, outside parentheses.
 func (source *source) hasAliasAfterSet() bool {
 	outerTokens := source.listOuterTokens(0)
@@ -141,6 +159,8 @@ func convertSyntaxError(source *source, cause error) error {
 		return sqlerror.NewNotSupported("ON EMPTY and ON ERROR in JSON_VALUE; use COALESCE")
 	case source.hasExtendedVariable():
 		return sqlerror.NewNotSupported("$ or a character outside ASCII after @; rename the variable, or quote the host")
+	case source.matchesAt(0, "CREATE|ALTER") && source.countMatches("PARTITION", "BY", "RANGE|LIST|HASH|LINEAR") > 0:
+		return errUnsupportedPartitioning
 	case source.countMatches("MEMBER", "OF", "(") > 0:
 		return sqlerror.NewNotSupported("MEMBER OF; use JSON_CONTAINS")
 	case keyword == "INSERT" && source.hasAliasAfterSet():

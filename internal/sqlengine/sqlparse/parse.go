@@ -87,6 +87,9 @@ func Parse(ctx context.Context, text string, options ast.ParserOptions) (stateme
 		statement.View, err = parseViewDefinition(source, options)
 		return statement, remainder, err
 	}
+	if source.hasArrayCast() {
+		return nil, "", errArrayCast
+	}
 	optionCount, err := rewriteSource(ctx, source, statement)
 	if statement.Text = strings.TrimSpace(source.applyEdits()); err == nil && len(source.edits) > 0 {
 		err = checkComplexity(ctx, statement.Text, options)
