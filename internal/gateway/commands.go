@@ -49,6 +49,8 @@ func (connection *connection) runCommand(arguments *wire.Decoder) error {
 		connection.closeStatement(uint32(arguments.ReadInteger(4)))
 	case mysql.ComPing:
 		connection.writeOK()
+	case statisticsCommand:
+		connection.protocol.WritePacket([]byte(connection.server.executor.FormatStatistics()))
 	case mysql.ComInitDB:
 		if err := connection.session.SelectDatabase(connection.ctx, string(arguments.Remainder)); err != nil {
 			return err
@@ -74,7 +76,7 @@ func (connection *connection) runCommand(arguments *wire.Decoder) error {
 	return nil
 }
 
-const changeUserCommand = 0x11
+const statisticsCommand, changeUserCommand = 0x09, 0x11
 
 func (connection *connection) setOption(arguments *wire.Decoder) error {
 	const enableMultiStatements, disableMultiStatements = 0, 1

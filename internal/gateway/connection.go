@@ -57,6 +57,7 @@ type connection struct {
 }
 
 func newConnection(server *server, socket net.Conn) *connection {
+	server.executor.CountConnection()
 	created := &connection{server: server, socket: socket}
 	created.protocol = wire.NewConn(rpc.UseRawSystemCalls(socket))
 	ctx := concurrency.WithWaitHandler(kvclient.WithStallHandler(context.Background(), created.handleStall), created.beginWait)
@@ -179,7 +180,7 @@ func (connection *connection) authenticateClient(login wire.Login) error {
 
 func (connection *connection) openSession(client sql.Client) {
 	connection.session = connection.server.executor.NewSession(connection.id, client, sql.Services{KillConnection: connection.server.killConnection})
-	connection.session.ClientHost = connection.getClientHost()
+	connection.session.SetPeer(sqlexec.Peer{Address: connection.socket.RemoteAddr().String(), CipherSuite: connection.protocol.GetCipherSuite()})
 }
 
 func (connection *connection) getClientHost() string {

@@ -90,6 +90,9 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		return fmt.Errorf("listen for SQL on %s: %w", environment.Config.ListenAddress, err)
 	}
 	defer listener.Close()
+	if err := sql.SystemVariables.AssignValues(map[string]any{"port": int64(listener.Addr().(*net.TCPAddr).Port)}); err != nil {
+		return err
+	}
 
 	connections.connectionIDs.store = cluster.Metadata
 	if err := cmp.Or(executor.WaitUntilReady(ctx), environment.Meta.LoadVersion(ctx), connections.connectionIDs.reserveBlock(ctx)); err != nil {

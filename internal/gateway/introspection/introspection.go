@@ -6,6 +6,7 @@ package introspection
 
 import (
 	"context"
+	"strings"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/analyzer"
@@ -29,6 +30,8 @@ type Planner struct {
 	// ComputedVariables names the session variables whose values the engine does not hold.
 	ComputedVariables []string
 	ReadRowLimit      func(context.Context) (uint64, error)
+	// ReadStatus returns the values of SHOW STATUS by name.
+	ReadStatus func(ctx *sql.Context, isGlobal bool) map[string]any
 }
 
 // Binder resolves the names of one statement.
@@ -66,6 +69,8 @@ func (planner *Planner) PlanShow(ctx *sql.Context, statement *sqlparse.Statement
 			return tableListing{node, planner}, transform.NewTree, nil
 		case *plan.ShowVariables:
 			return variableListing{node, planner, names}, transform.NewTree, nil
+		case *plan.ShowStatus:
+			return statusListing{node, planner, strings.EqualFold(statement.Tree.(*ast.Show).Scope, ast.GlobalStr)}, transform.NewTree, nil
 		case *plan.ShowGrants:
 			return grantListing{node, planner}, transform.NewTree, planner.Accounts.WaitForLease(ctx)
 		}

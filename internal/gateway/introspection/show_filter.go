@@ -20,7 +20,7 @@ import (
 var caseSensitiveColumns = map[string][]string{
 	"columns": {"Type", "Key", "Default", "Comment"}, "fields": {"Type", "Key", "Default", "Comment"},
 	"tables": {"Table_type"}, ast.TableStatusStr: {"Row_format"},
-	"databases": nil, "schemas": nil, "charset": nil, "variables": nil,
+	"databases": nil, "schemas": nil, "charset": nil, "variables": nil, "status": nil,
 }
 
 // IsListing reports whether MySQL runs show as a SELECT, which sets FOUND_ROWS().

@@ -120,6 +120,12 @@ func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name str
 	table, isFound, err := database.Database.GetTableInsensitive(ctx, name)
 	switch listing, _ := table.(*information_schema.InformationSchemaTable); {
 	case listing == nil:
+	case strings.HasPrefix(listing.TableName, "innodb_"):
+		// An empty table would claim, for example, that no transaction is open.
+		rejectRead := func(*sql.Context, sql.Catalog) (sql.RowIter, error) {
+			return nil, sqlerror.NewNotSupported("information_schema.%s, since there is no InnoDB; use SHOW PROCESSLIST, the database rangefill or the metrics", listing.TableName)
+		}
+		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: rejectRead}
 	case listing.TableName == information_schema.ViewsTableName:
 		table = &information_schema.InformationSchemaTable{TableName: listing.TableName, TableSchema: listing.TableSchema, Reader: readViews}
 	case listing.TableName == information_schema.TablesTableName:

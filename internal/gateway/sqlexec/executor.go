@@ -23,6 +23,7 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	sqle "github.com/dolthub/go-mysql-server"
 	"github.com/dolthub/go-mysql-server/sql"
@@ -72,7 +73,7 @@ type Executor struct {
 // NewExecutor returns an executor whose only account is root. The caller runs Run.
 func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, error) {
 	executor := &Executor{getSessionDefaults: sync.OnceValue(newSessionDefaults), Statistics: statementstats.NewRecorder(), cluster: cluster, jobs: queue.NewClient(concurrency.System, cluster.Metadata)}
-	executor.processList.budget = &executor.Memory
+	executor.processList.budget, executor.processList.startTime = &executor.Memory, time.Now()
 	databases := newProvider(executor)
 	engineAnalyzer := analyzer.NewBuilder(databases).
 		AddOverrides(sql.EngineOverrides{Builder: sql.BuilderOverrides{Parser: scalar.DefinitionParser{Parser: sql.DefaultMySQLParser}}}).Build()
@@ -84,6 +85,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	databases.waitForAccounts = executor.Accounts.WaitForLease
 	executor.showPlanner = introspection.Planner{
 		Analyzer: engineAnalyzer, Accounts: executor.Accounts, ComputedVariables: slices.Collect(maps.Keys(computedVariables)), ReadRowLimit: executor.readRowLimit,
+		ReadStatus: executor.readStatus,
 	}
 	if err := executor.defineVariables(); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)

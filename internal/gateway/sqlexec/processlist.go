@@ -1,7 +1,9 @@
 package sqlexec
 
 import (
+	"cmp"
 	"context"
+	"net"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -16,12 +18,35 @@ import (
 // slowQueryDuration is the value of long_query_time, which cannot be changed.
 const slowQueryDuration = 10 * time.Second
 
+// forwardedHost is the Host of a session that runs the statements of another gateway's clients.
+const forwardedHost = "another gateway"
+
 // processList serves SHOW PROCESSLIST and KILL. It replaces the engine's list, in which every
 // statement takes one global mutex twice and creates a context.
 type processList struct {
 	budget *sqlmemory.Budget
 	// processes maps a connection id to its *process.
 	processes sync.Map
+
+	startTime       time.Time
+	connectionCount atomic.Uint64
+	// removalMutex moves the counts of a process to removedCounts together with its removal.
+	removalMutex  sync.Mutex
+	removedCounts statusCounts
+}
+
+// Peer describes the connection of a client.
+type Peer struct {
+	// Address is HOST:PORT. CipherSuite is "" without TLS.
+	Address, CipherSuite string
+}
+
+// SetPeer precedes the first statement of a client's session.
+func (session *Session) SetPeer(peer Peer) {
+	session.ClientHost, _, _ = net.SplitHostPort(peer.Address)
+	session.process.mutex.Lock()
+	defer session.process.mutex.Unlock()
+	session.process.peer = peer
 }
 
 // process is one session's entry in the list.
@@ -33,9 +58,13 @@ type process struct {
 	transactionMemory sqlmemory.Account
 	// admissionDelay is how long the next statement has waited, and lastDuration how long the last one has run. Only the session accesses them.
 	admissionDelay, lastDuration time.Duration
+	counts                       statusCounts
 
-	mutex       sync.Mutex
+	mutex sync.Mutex
+	// description has the host of the account.
 	description sql.Process
+	// peer is zero in a session that runs forwarded statements.
+	peer Peer
 	// ctx derives from parent, and serves consecutive statements until one is killed.
 	parent, ctx context.Context
 	cancel      context.CancelCauseFunc
@@ -47,14 +76,15 @@ func (list *processList) addProcess(connectionID uint32, client sql.Client) *pro
 	}}
 	added.memory.Budget, added.sessionMemory.Budget, added.transactionMemory.Budget = list.budget, list.budget, list.budget
 	list.processes.Store(connectionID, added)
-	sql.StatusVariables.IncrementGlobal("Threads_connected", 1)
 	return added
 }
 
 func (list *processList) removeProcess(removed *process) {
-	if list.processes.CompareAndDelete(removed.description.Connection, removed) {
-		sql.StatusVariables.IncrementGlobal("Threads_connected", -1)
+	list.removalMutex.Lock()
+	if list.processes.CompareAndDelete(removed.description.Connection, removed) && removed.peer != (Peer{}) {
+		list.removedCounts.addCounts(&removed.counts)
 	}
+	list.removalMutex.Unlock()
 	removed.sessionMemory.ReleaseAll()
 	removed.cancel(nil)
 }
@@ -72,7 +102,9 @@ func (view visibleProcesses) Processes() (descriptions []sql.Process) {
 	for _, value := range view.session.executor.processList.processes.Range {
 		if current := value.(*process); current.belongsTo(account) || account.GetPrivileges().Has(sql.PrivilegeType_Process) {
 			current.mutex.Lock()
-			descriptions = append(descriptions, current.description)
+			description := current.description
+			description.Host = cmp.Or(current.peer.Address, forwardedHost)
+			descriptions = append(descriptions, description)
 			current.mutex.Unlock()
 		}
 	}
@@ -108,7 +140,6 @@ func (session *Session) authorizeKill(connectionID uint32) error {
 
 // beginStatement returns a context that Kill cancels until endStatement.
 func (current *process) beginStatement(parent context.Context, text string) context.Context {
-	sql.StatusVariables.IncrementGlobal("Threads_running", 1)
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	if current.parent != parent || current.ctx.Err() != nil {
@@ -121,13 +152,12 @@ func (current *process) beginStatement(parent context.Context, text string) cont
 }
 
 func (current *process) endStatement(ctx *sql.Context) {
-	sql.StatusVariables.IncrementGlobal("Threads_running", -1)
 	current.memory.ReleaseAll()
 	current.mutex.Lock()
 	defer current.mutex.Unlock()
 	description, endTime := &current.description, time.Now()
 	if current.lastDuration = endTime.Sub(description.StartedAt); current.lastDuration > slowQueryDuration {
-		sql.IncrementStatusVariable(ctx, "Slow_queries", 1)
+		current.counts[slowQueryCounter].Add(1)
 	}
 	description.Command, description.Query, description.StartedAt, description.Database = sql.ProcessCommandSleep, "", endTime, ctx.GetCurrentDatabase()
 }

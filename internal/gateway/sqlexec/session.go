@@ -195,6 +195,7 @@ func (session *Session) DescribeResult(parent context.Context, statement *sqlpar
 // Execute runs a statement. An error is a *mysql.SQLError, or wraps ErrOutcomeUnknown.
 func (session *Session) Execute(parent context.Context, statement *sqlparse.Statement, bindings Bindings, writer ResultWriter) error {
 	resolved := session.ResolveNamed(statement)
+	session.process.counts.countStatement(resolved.Tree)
 	session.meter.startExecution(session, resolved)
 	err := session.runAsStatement(parent, statement, func(ctx *sql.Context) error {
 		if show, ok := statement.Tree.(*ast.Show); !ok || !strings.EqualFold(show.Type, "warnings") && !strings.EqualFold(show.Type, "errors") {
