@@ -41,6 +41,12 @@ func newIndexVerifyCommand() *cobra.Command {
 			if report.IsTruncated {
 				fmt.Fprintln(output, "Further mismatches are not listed.")
 			}
+			for _, entry := range report.WarningEntries {
+				printRow(output, "warning", entry)
+			}
+			if report.WarningCount > 0 {
+				fmt.Fprintf(output, "An expression of the index truncates a value or warns for %s rows. Correct or delete them; strict mode does not write such rows.\n", formatCount(report.WarningCount))
+			}
 			if report.IsVerified {
 				fmt.Fprint(output, "Verified: ")
 			}

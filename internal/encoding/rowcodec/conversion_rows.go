@@ -154,6 +154,9 @@ func DescribeError(cause error) (sqlerror.Code, string) {
 	if tooLarge, isSizeError := errors.AsType[*SizeError](cause); isSizeError {
 		return tooLarge.GetCode(), cause.Error()
 	}
+	if warning, isWarning := errors.AsType[*ExpressionWarning](cause); isWarning {
+		return warning.Code, cause.Error()
+	}
 	converted := sql.CastSQLError(cause)
 	return sqlerror.Code(converted.Num), converted.Message
 }

@@ -20,6 +20,8 @@ const (
 type evaluationLimits struct {
 	ctx             context.Context
 	isMemoryLimited bool
+	// rejectsWarnings makes a warning an *ExpressionWarning.
+	rejectsWarnings bool
 	// limitedContext is the last result of makeContext under a memory limit.
 	limitedContext *sql.Context
 }

@@ -41,6 +41,9 @@ type compiledExpression struct {
 	// assignedColumn, unless nil, converts the values.
 	assignedColumn *Column
 	columnIndexes  []uint32
+	// current is nil unless the encoding is KEY_ENCODING_V1. It is the text in the current encoding, with values of currentResult.
+	current       *compiledExpression
+	currentResult *Column
 	// evaluators holds *evaluator values; the engine's expressions cache state and cannot be shared.
 	evaluators sync.Pool
 }
@@ -85,6 +88,12 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 		return nil, nil, err
 	}
 	column, err := NewColumn(descriptor)
+	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
+		// Nothing tells the warnings of an expression that only an earlier release accepted.
+		if current, result, err := compileExpression(table, text, pb.CurrentKeyEncoding); err == nil {
+			compiled.current, compiled.currentResult = current, result
+		}
+	}
 	if encoding != pb.KeyEncoding_KEY_ENCODING_V1 {
 		compiled.reference, compiled.dependsOnCurrentDate = first.root, scalar.DependsOnCurrentDate(first.ctx, first.root)
 	} else if current, bindErr := newEvaluator(table, text, pb.CurrentKeyEncoding); bindErr == nil && scalarv1.HasSameValues(current.ctx, current.root) &&
@@ -189,6 +198,12 @@ func (compiled *compiledExpression) evaluateRow(limits evaluationLimits, fields 
 
 // appendValue returns nil for NULL.
 func (compiled *compiledExpression) appendValue(destination []byte, current *evaluator, limits *evaluationLimits, fields [][]byte, result *Column) (_ []byte, err error) {
+	isVersion1 := compiled.encoding == pb.KeyEncoding_KEY_ENCODING_V1
+	if isVersion1 && limits.rejectsWarnings {
+		if warning := compiled.findCurrentWarning(*limits, fields); warning != nil {
+			return nil, warning
+		}
+	}
 	if budget := processDocumentBudget.Load(); budget != nil && limits.ctx != nil {
 		if reservedBytes, err := budget.reserveDocuments(*limits, compiled, fields); err != nil {
 			return nil, err
@@ -202,7 +217,7 @@ func (compiled *compiledExpression) appendValue(destination []byte, current *eva
 	for _, columnIndex := range compiled.columnIndexes {
 		column, stored := compiled.table.Columns[columnIndex], fields[columnIndex]
 		inputBytes += len(stored)
-		if compiled.encoding == pb.KeyEncoding_KEY_ENCODING_V1 && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && stored != nil {
+		if isVersion1 && column.Descriptor.Kind == pb.ColumnKind_COLUMN_KIND_JSON && stored != nil {
 			current.row[columnIndex], err = scalarv1.ParseJSON(current.ctx, scalar.FormatStoredTemporals(stored))
 		} else {
 			current.row[columnIndex], err = column.DecodeField(stored)
@@ -212,8 +227,8 @@ func (compiled *compiledExpression) appendValue(destination []byte, current *eva
 		}
 	}
 	value, err := current.root.Eval(limits.makeContext(current.ctx, inputBytes), current.row)
-	if current.ctx.WarningCount() > 0 {
-		current.ctx.ClearWarnings()
+	if warning := takeWarning(current.ctx); warning != nil && err == nil && limits.rejectsWarnings && !isVersion1 {
+		return nil, warning
 	}
 	if err != nil || value == nil {
 		return nil, err

@@ -20,9 +20,10 @@ type IndexEncoder struct {
 
 	table *Table
 	// entryParts are Parts followed by the parts of the primary key.
-	entryParts    []*KeyPart
-	columnIndexes []uint32
-	limits        evaluationLimits
+	entryParts      []*KeyPart
+	columnIndexes   []uint32
+	limits          evaluationLimits
+	acceptsWarnings bool
 }
 
 // NewIndexEncoder returns the encoder of an index on table.
@@ -65,14 +66,18 @@ func (encoder *IndexEncoder) NewProjection() *Projection {
 	return encoder.table.NewProjection(encoder.columnIndexes)
 }
 
-// AppendEntry appends the entry of one row. fields is indexed by column; only those of
+// AppendEntry appends the entry of one stored row. fields is indexed by column; only those of
 // GetColumnIndexes are read. An error is permanent for that row: the entry is too large
 // (*SizeError), an expression fails, or a field is corrupt.
 func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]byte) ([]byte, error) {
+	return encoder.appendEntry(destination, rowKey, fields, encoder.limits)
+}
+
+func (encoder *IndexEncoder) appendEntry(destination, rowKey []byte, fields [][]byte, limits evaluationLimits) ([]byte, error) {
 	var buffer [stackPartCount][]byte
 	partFields := buffer[:0]
 	for _, part := range encoder.Parts {
-		field, err := part.computeField(encoder.limits, fields)
+		field, err := part.computeField(limits, fields)
 		if err == nil {
 			err = part.checkField(field)
 		}
@@ -94,7 +99,7 @@ func (encoder *IndexEncoder) AppendEntry(destination, rowKey []byte, fields [][]
 }
 
 // AppendEntries appends the entry of each row, in row order. rows.Fields[i] holds column
-// GetColumnIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendEntry.
+// GetColumnIndexes()[i]. Only expression parts allocate per row. Errors are those of AppendNewEntry.
 func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Rows) error {
 	if rows.Len() == 0 {
 		return nil
@@ -112,7 +117,7 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 			fields[columnIndex] = rows.Fields[position].At(row)
 		}
 		var err error
-		if entry, err = encoder.AppendEntry(entry[:0], rows.Keys.At(row), fields); err != nil {
+		if entry, err = encoder.AppendNewEntry(entry[:0], rows.Keys.At(row), fields); err != nil {
 			return err
 		}
 		entries.Append(entry)
@@ -120,7 +125,7 @@ func (encoder *IndexEncoder) AppendEntries(entries *block.Vector, rows *block.Ro
 	return nil
 }
 
-// appendColumnEntries appends nothing and reports false if AppendEntry fails for some row.
+// appendColumnEntries appends nothing and reports false if AppendNewEntry fails for some row.
 func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows projectedRows) bool {
 	var buffer [stackPartCount]*block.Vector
 	partFields := buffer[:0]
@@ -136,7 +141,7 @@ func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows pro
 			return false
 		}
 		defer part.expression.evaluators.Put(current)
-		if partFields[partIndex] = part.expression.evaluateBlock(current, encoder.limits, rows, part.Column); partFields[partIndex] == nil {
+		if partFields[partIndex] = part.expression.evaluateBlock(current, encoder.getNewEntryLimits(), rows, part.Column); partFields[partIndex] == nil {
 			return false
 		}
 	}

@@ -171,21 +171,20 @@ func (editor *editor) writeRow(ctx *sql.Context, change *rowChange) error {
 }
 
 // writeEntries maintains one index for one change, and appends the unique check that it needs.
-func (editor *editor) writeEntries(ctx context.Context, checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
+func (editor *editor) writeEntries(ctx *sql.Context, checks []uniqueCheck, key *accesspath.Key, change *rowChange) ([]uniqueCheck, error) {
 	if change.before != nil && change.after != nil && hasEqualFields(change.before, change.after, key.Encoder.GetColumnIndexes()) {
 		return checks, nil
 	}
 	transaction := editor.statement.transaction.started
-	encoder := key.Encoder.WithContext(ctx)
 	var oldEntry, newEntry []byte
 	var oldErr, newErr error
 	if change.before != nil {
 		// A row whose entry cannot be computed has none, and will roll the build back if it stays.
-		oldEntry, oldErr = encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.before)
+		oldEntry, oldErr = key.Encoder.WithContext(ctx).AppendEntry(make([]byte, 0, 32), change.rowKey, change.before)
 	}
 	isWritable := key.Descriptor.State != pb.IndexState_INDEX_STATE_DELETE_ONLY
 	if change.after != nil {
-		newEntry, newErr = encoder.AppendEntry(make([]byte, 0, 32), change.rowKey, change.after)
+		newEntry, newErr = makeNewEntry(ctx, key, change.rowKey, change.after)
 	}
 	if (oldErr != nil || newErr != nil) && ctx.Err() != nil {
 		return nil, ctx.Err()

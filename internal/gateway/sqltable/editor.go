@@ -78,7 +78,12 @@ func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, afte
 	var newKey, sourceKey []byte
 	if after != nil {
 		if newKey, err = editor.schema.Codec.AppendRowKey(make([]byte, 0, 16), after); err == nil && statement.HandlesDuplicates {
-			err = editor.findDuplicate(ctx, oldKey, newKey, after)
+			if before == nil {
+				err = editor.checkSearchedEntries(ctx, newKey, after)
+			}
+			if err == nil {
+				err = editor.findDuplicate(ctx, oldKey, newKey, after)
+			}
 		}
 		if err != nil {
 			return nil, err

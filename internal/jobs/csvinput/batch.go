@@ -130,7 +130,7 @@ func (batch *rowBatch) findBadRow(schema *Schema, batchErr error) (location uint
 		}
 		rowKey, err := schema.codec.AppendRowKey(nil, fields)
 		for position := 0; position < len(schema.indexes) && err == nil; position++ {
-			_, err = schema.indexes[position].AppendEntry(nil, rowKey, fields)
+			_, err = schema.indexes[position].AppendNewEntry(nil, rowKey, fields)
 		}
 		if err != nil {
 			return binary.BigEndian.Uint64(batch.locations.At(row)), err

@@ -62,7 +62,18 @@ func makeFailure(index *pb.Index, err error) *pb.JobFailure {
 	if errors.Is(err, rowcodec.ErrIgnorablePrefix) {
 		kind = pb.FailureKind_FAILURE_KIND_UNSUPPORTED_VALUE
 	}
-	return pb.NewJobFailure(kind, "index %q: %v", index.Name, err)
+	failure := pb.NewJobFailure(kind, "index %q: %v", index.Name, err)
+	if warning, isWarning := errors.AsType[*rowcodec.ExpressionWarning](err); isWarning {
+		failure.ErrorCode = uint32(warning.Code)
+	}
+	return failure
+}
+
+// AcceptWarnings makes the encoder compute the entries of an existing index, which may have rows on which an expression warns.
+func (encoder *Encoder) AcceptWarnings() {
+	for position, indexEncoder := range encoder.encoders {
+		encoder.encoders[position] = indexEncoder.AcceptWarnings()
+	}
 }
 
 // GetFieldIndexes returns the projection that AppendEntries expects.

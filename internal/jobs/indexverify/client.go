@@ -71,6 +71,9 @@ type IndexReport struct {
 	// Mismatches are all there are, unless IsTruncated.
 	Mismatches  []Mismatch `json:"mismatches"`
 	IsTruncated bool       `json:"is_truncated"`
+	// WarningCount counts the rows whose indexed value is truncated or causes another warning. WarningEntries names the first.
+	WarningCount   uint64   `json:"warning_count"`
+	WarningEntries []string `json:"warning_entries"`
 	// JobID is 0 if the calling process made the comparison.
 	JobID uint64 `json:"job_id"`
 }
@@ -125,6 +128,10 @@ func checkIndexInSlot(ctx context.Context, meta *metaclient.Client, table catalo
 		Table: table.GetQualifiedName(), Index: index.Name, JobID: job.GetId(), Timestamp: result.Timestamp,
 		RowCount: result.RowCount, EntryCount: result.EntryCount, EntryBytes: result.EntryBytes,
 		IsVerified: result.IsVerified, Mismatches: []Mismatch{}, IsTruncated: result.IsTruncated,
+		WarningCount: result.WarningCount, WarningEntries: []string{},
+	}
+	for _, entry := range result.WarningEntries {
+		report.WarningEntries = append(report.WarningEntries, comparison.formatEntry(entry))
 	}
 	for _, mismatch := range result.Mismatches {
 		report.Mismatches = append(report.Mismatches,

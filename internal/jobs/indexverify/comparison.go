@@ -94,7 +94,7 @@ func (comparison *comparison) finishPass(ctx context.Context, pass *pb.Verificat
 	areSidesEqual := pass.CellCount == firstCellCount && expected.EntryCount == actual.EntryCount
 	result := &pb.VerificationResult{
 		Timestamp: pass.Timestamp, RowCount: expected.EntryCount, EntryCount: actual.EntryCount, EntryBytes: actual.SizeBytes,
-		IsVerified: areSidesEqual && len(actual.DuplicateEntries) == 0,
+		IsVerified: areSidesEqual && len(actual.DuplicateEntries) == 0, WarningCount: expected.WarningCount, WarningEntries: expected.WarningEntries,
 	}
 	isListComplete := areSidesEqual || len(pass.ListedHashes) > 0 && !pass.IsTruncated
 	result.IsTruncated = !isListComplete || expected.IsTruncated || actual.IsTruncated
@@ -110,6 +110,7 @@ func (comparison *comparison) finishPass(ctx context.Context, pass *pb.Verificat
 func (comparison *comparison) appendDigest(total, next *pb.EntryDigest) {
 	total.EntryCount, total.SizeBytes, total.IsTruncated = total.EntryCount+next.EntryCount, total.SizeBytes+next.SizeBytes, total.IsTruncated || next.IsTruncated
 	addSketch(total, next, 1)
+	addWarnings(total, next.WarningCount, next.WarningEntries...)
 	total.ListedEntries = append(total.ListedEntries, next.ListedEntries...)
 	if len(next.FirstEntry) == 0 {
 		return

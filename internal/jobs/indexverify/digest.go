@@ -17,6 +17,9 @@ import (
 // maxListedBytes bounds each list of entries in a record.
 const maxListedBytes = 256 << 10
 
+// maxWarningBytes bounds the nth of the entries with a warning to its nth part, and so about 5 times as much bounds them all.
+const maxWarningBytes = 32 << 10
+
 // spanDigester adds scanned chunks to a digest.
 type spanDigester struct {
 	ctx     context.Context
@@ -89,6 +92,16 @@ func appendEntry(digest *pb.EntryDigest, list *[][]byte, entry []byte) {
 	*list = append(*list, bytes.Clone(entry))
 }
 
+// addWarnings counts rowCount rows on which an expression warns, and lists those of their entries that fit.
+func addWarnings(digest *pb.EntryDigest, rowCount uint64, entries ...[]byte) {
+	digest.WarningCount += rowCount
+	for _, entry := range entries {
+		if len(digest.WarningEntries) < MaxMismatchCount && (len(digest.WarningEntries)+1)*len(entry) <= maxWarningBytes {
+			digest.WarningEntries = append(digest.WarningEntries, bytes.Clone(entry))
+		}
+	}
+}
+
 // addTableChunk encodes row by row, as SQL writes do, so that it also checks the build's vectorized encoder.
 func (digester *spanDigester) addTableChunk(chunk *pb.ScanChunk) error {
 	for _, rowBlock := range chunk.Blocks {
@@ -121,11 +134,14 @@ func (digester *spanDigester) addRows(stored *block.Rows) error {
 		for position, columnIndex := range digester.encoder.GetColumnIndexes() {
 			digester.fields[columnIndex] = rows.Fields[position].At(row)
 		}
-		if digester.entry, err = digester.encoder.AppendEntry(digester.entry[:0], rows.Keys.At(row), digester.fields); err != nil {
+		var warning *rowcodec.ExpressionWarning
+		if digester.entry, warning, err = digester.encoder.AppendEntryAndWarning(digester.entry[:0], rows.Keys.At(row), digester.fields); err != nil {
 			if err := digester.ctx.Err(); err != nil {
 				return err
 			}
 			digester.entry = append(digester.entry, rows.Keys.At(row)...)
+		} else if warning != nil {
+			addWarnings(digester.digest, 1, digester.entry)
 		}
 		digester.addEntry(digester.entry)
 	}

@@ -25,8 +25,11 @@ type placeholderEncoder struct {
 
 func newIndexEncoder(ctx context.Context, table *pb.Table, indexes []*pb.Index) (indexEncoder, error) {
 	encoder, err := entries.NewEncoder(ctx, table, indexes)
-	if err != nil || len(table.UnverifiedIndexes) == 0 {
-		return encoder, err
+	if err != nil {
+		return nil, err
+	}
+	if encoder.AcceptWarnings(); len(table.UnverifiedIndexes) == 0 {
+		return encoder, nil
 	}
 	return &placeholderEncoder{Encoder: encoder, ctx: ctx}, nil
 }

@@ -120,6 +120,9 @@ type EntryDigest struct {
 	IsTruncated bool `protobuf:"varint,10,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	// Set if garbage collection passed the timestamp before the span was read.
 	IsSnapshotLost bool `protobuf:"varint,11,opt,name=is_snapshot_lost,json=isSnapshotLost,proto3" json:"is_snapshot_lost,omitempty"`
+	// The rows on which an expression of the index warns, and the first of their entries.
+	WarningCount   uint64   `protobuf:"varint,12,opt,name=warning_count,json=warningCount,proto3" json:"warning_count,omitempty"`
+	WarningEntries [][]byte `protobuf:"bytes,13,rep,name=warning_entries,json=warningEntries,proto3" json:"warning_entries,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -231,6 +234,20 @@ func (x *EntryDigest) GetIsSnapshotLost() bool {
 	return false
 }
 
+func (x *EntryDigest) GetWarningCount() uint64 {
+	if x != nil {
+		return x.WarningCount
+	}
+	return 0
+}
+
+func (x *EntryDigest) GetWarningEntries() [][]byte {
+	if x != nil {
+		return x.WarningEntries
+	}
+	return nil
+}
+
 type IndexMismatch struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// missing, extra, stale or duplicate
@@ -295,6 +312,9 @@ type VerificationResult struct {
 	Mismatches     []*IndexMismatch `protobuf:"bytes,6,rep,name=mismatches,proto3" json:"mismatches,omitempty"`
 	IsTruncated    bool             `protobuf:"varint,7,opt,name=is_truncated,json=isTruncated,proto3" json:"is_truncated,omitempty"`
 	MayLackEntries bool             `protobuf:"varint,8,opt,name=may_lack_entries,json=mayLackEntries,proto3" json:"may_lack_entries,omitempty"`
+	// As in EntryDigest. These entries match their rows.
+	WarningCount   uint64   `protobuf:"varint,9,opt,name=warning_count,json=warningCount,proto3" json:"warning_count,omitempty"`
+	WarningEntries [][]byte `protobuf:"bytes,10,rep,name=warning_entries,json=warningEntries,proto3" json:"warning_entries,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
@@ -385,6 +405,20 @@ func (x *VerificationResult) GetMayLackEntries() bool {
 	return false
 }
 
+func (x *VerificationResult) GetWarningCount() uint64 {
+	if x != nil {
+		return x.WarningCount
+	}
+	return 0
+}
+
+func (x *VerificationResult) GetWarningEntries() [][]byte {
+	if x != nil {
+		return x.WarningEntries
+	}
+	return nil
+}
+
 var File_verify_proto protoreflect.FileDescriptor
 
 const file_verify_proto_rawDesc = "" +
@@ -396,7 +430,7 @@ const file_verify_proto_rawDesc = "" +
 	"cell_count\x18\x02 \x01(\rR\tcellCount\x12\x19\n" +
 	"\bmax_hash\x18\x03 \x01(\x06R\amaxHash\x12#\n" +
 	"\rlisted_hashes\x18\x04 \x03(\x06R\flistedHashes\x12!\n" +
-	"\fis_truncated\x18\x05 \x01(\bR\visTruncated\"\x89\x03\n" +
+	"\fis_truncated\x18\x05 \x01(\bR\visTruncated\"\xd7\x03\n" +
 	"\vEntryDigest\x12\x1f\n" +
 	"\ventry_count\x18\x01 \x01(\x04R\n" +
 	"entryCount\x12\x1d\n" +
@@ -415,10 +449,12 @@ const file_verify_proto_rawDesc = "" +
 	"\x11duplicate_entries\x18\t \x03(\fR\x10duplicateEntries\x12!\n" +
 	"\fis_truncated\x18\n" +
 	" \x01(\bR\visTruncated\x12(\n" +
-	"\x10is_snapshot_lost\x18\v \x01(\bR\x0eisSnapshotLost\"9\n" +
+	"\x10is_snapshot_lost\x18\v \x01(\bR\x0eisSnapshotLost\x12#\n" +
+	"\rwarning_count\x18\f \x01(\x04R\fwarningCount\x12'\n" +
+	"\x0fwarning_entries\x18\r \x03(\fR\x0ewarningEntries\"9\n" +
 	"\rIndexMismatch\x12\x12\n" +
 	"\x04kind\x18\x01 \x01(\tR\x04kind\x12\x14\n" +
-	"\x05entry\x18\x02 \x01(\fR\x05entry\"\xb9\x02\n" +
+	"\x05entry\x18\x02 \x01(\fR\x05entry\"\x87\x03\n" +
 	"\x12VerificationResult\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x1b\n" +
 	"\trow_count\x18\x02 \x01(\x04R\browCount\x12\x1f\n" +
@@ -432,7 +468,10 @@ const file_verify_proto_rawDesc = "" +
 	"mismatches\x18\x06 \x03(\v2\x18.rangefill.IndexMismatchR\n" +
 	"mismatches\x12!\n" +
 	"\fis_truncated\x18\a \x01(\bR\visTruncated\x12(\n" +
-	"\x10may_lack_entries\x18\b \x01(\bR\x0emayLackEntriesB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
+	"\x10may_lack_entries\x18\b \x01(\bR\x0emayLackEntries\x12#\n" +
+	"\rwarning_count\x18\t \x01(\x04R\fwarningCount\x12'\n" +
+	"\x0fwarning_entries\x18\n" +
+	" \x03(\fR\x0ewarningEntriesB\x1bZ\x19rangefill/internal/rpc/pbb\x06proto3"
 
 var (
 	file_verify_proto_rawDescOnce sync.Once

@@ -54,6 +54,7 @@ func (m *EntryDigest) CloneVT() *EntryDigest {
 	r.SizeBytes = m.SizeBytes
 	r.IsTruncated = m.IsTruncated
 	r.IsSnapshotLost = m.IsSnapshotLost
+	r.WarningCount = m.WarningCount
 	if rhs := m.HashSums; rhs != nil {
 		tmpContainer := make([]uint64, len(rhs))
 		copy(tmpContainer, rhs)
@@ -96,6 +97,15 @@ func (m *EntryDigest) CloneVT() *EntryDigest {
 			tmpContainer[k] = tmpBytes
 		}
 		r.DuplicateEntries = tmpContainer
+	}
+	if rhs := m.WarningEntries; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.WarningEntries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -142,12 +152,22 @@ func (m *VerificationResult) CloneVT() *VerificationResult {
 	r.IsVerified = m.IsVerified
 	r.IsTruncated = m.IsTruncated
 	r.MayLackEntries = m.MayLackEntries
+	r.WarningCount = m.WarningCount
 	if rhs := m.Mismatches; rhs != nil {
 		tmpContainer := make([]*IndexMismatch, len(rhs))
 		for k, v := range rhs {
 			tmpContainer[k] = v.CloneVT()
 		}
 		r.Mismatches = tmpContainer
+	}
+	if rhs := m.WarningEntries; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.WarningEntries = tmpContainer
 	}
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
@@ -266,6 +286,18 @@ func (this *EntryDigest) EqualVT(that *EntryDigest) bool {
 	if this.IsSnapshotLost != that.IsSnapshotLost {
 		return false
 	}
+	if this.WarningCount != that.WarningCount {
+		return false
+	}
+	if len(this.WarningEntries) != len(that.WarningEntries) {
+		return false
+	}
+	for i, vx := range this.WarningEntries {
+		vy := that.WarningEntries[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -341,6 +373,18 @@ func (this *VerificationResult) EqualVT(that *VerificationResult) bool {
 	}
 	if this.MayLackEntries != that.MayLackEntries {
 		return false
+	}
+	if this.WarningCount != that.WarningCount {
+		return false
+	}
+	if len(this.WarningEntries) != len(that.WarningEntries) {
+		return false
+	}
+	for i, vx := range this.WarningEntries {
+		vy := that.WarningEntries[i]
+		if string(vx) != string(vy) {
+			return false
+		}
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
@@ -449,6 +493,20 @@ func (m *EntryDigest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.WarningEntries) > 0 {
+		for iNdEx := len(m.WarningEntries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WarningEntries[iNdEx])
+			copy(dAtA[i:], m.WarningEntries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WarningEntries[iNdEx])))
+			i--
+			dAtA[i] = 0x6a
+		}
+	}
+	if m.WarningCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WarningCount))
+		i--
+		dAtA[i] = 0x60
 	}
 	if m.IsSnapshotLost {
 		i--
@@ -619,6 +677,20 @@ func (m *VerificationResult) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.WarningEntries) > 0 {
+		for iNdEx := len(m.WarningEntries) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.WarningEntries[iNdEx])
+			copy(dAtA[i:], m.WarningEntries[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.WarningEntries[iNdEx])))
+			i--
+			dAtA[i] = 0x52
+		}
+	}
+	if m.WarningCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WarningCount))
+		i--
+		dAtA[i] = 0x48
+	}
 	if m.MayLackEntries {
 		i--
 		if m.MayLackEntries {
@@ -756,6 +828,15 @@ func (m *EntryDigest) SizeVT() (n int) {
 	if m.IsSnapshotLost {
 		n += 2
 	}
+	if m.WarningCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WarningCount))
+	}
+	if len(m.WarningEntries) > 0 {
+		for _, b := range m.WarningEntries {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -810,6 +891,15 @@ func (m *VerificationResult) SizeVT() (n int) {
 	}
 	if m.MayLackEntries {
 		n += 2
+	}
+	if m.WarningCount != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WarningCount))
+	}
+	if len(m.WarningEntries) > 0 {
+		for _, b := range m.WarningEntries {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1381,6 +1471,57 @@ func (m *EntryDigest) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsSnapshotLost = bool(v != 0)
+		case 12:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WarningCount", wireType)
+			}
+			m.WarningCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WarningCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 13:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WarningEntries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WarningEntries = append(m.WarningEntries, make([]byte, postIndex-iNdEx))
+			copy(m.WarningEntries[len(m.WarningEntries)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1719,6 +1860,57 @@ func (m *VerificationResult) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.MayLackEntries = bool(v != 0)
+		case 9:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WarningCount", wireType)
+			}
+			m.WarningCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WarningCount |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WarningEntries", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.WarningEntries = append(m.WarningEntries, make([]byte, postIndex-iNdEx))
+			copy(m.WarningEntries[len(m.WarningEntries)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])

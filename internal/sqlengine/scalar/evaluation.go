@@ -79,13 +79,18 @@ func hasMode(ctx *sql.Context, mode string) bool {
 	return modes.ModeEnabled(mode) || modes.ModeEnabled("TRADITIONAL")
 }
 
+// IsStrictWrite reports whether a warning is an error in the statement of ctx.
+func IsStrictWrite(ctx *sql.Context) bool {
+	session, isStatement := ctx.Session.(WritingSession)
+	return isStatement && session.IsWritingWithoutIgnore() && (hasMode(ctx, "STRICT_TRANS_TABLES") || hasMode(ctx, "STRICT_ALL_TABLES"))
+}
+
 // addWarning sets an error instead in a write under strict mode.
 func (state *evaluation) addWarning(code sqlerror.Code, format string, arguments ...any) any {
 	if state.isQuiet {
 		return nil
 	}
-	if session, ok := state.ctx.Session.(WritingSession); ok && session.IsWritingWithoutIgnore() &&
-		(hasMode(state.ctx, "STRICT_TRANS_TABLES") || hasMode(state.ctx, "STRICT_ALL_TABLES")) {
+	if IsStrictWrite(state.ctx) {
 		return state.setError(code.New(format, arguments...))
 	}
 	if list, hasList := state.ctx.Value(warningListKey{}).(*WarningList); hasList {

@@ -156,6 +156,8 @@ const (
 	ParentNotDropped           Code = 3730
 	VirtualForeignKey          Code = 3733
 	MissingParentColumn        Code = 3734
+	IndexExpressionTruncated   Code = 3751
+	IndexExpressionOutOfRange  Code = 3752
 	InvalidKey                 Code = 3758
 	GeneratedFunction          Code = 3763
 	DefaultDependency          Code = 3770
@@ -174,13 +176,13 @@ const (
 
 // sqlStates lists the codes of each SQLSTATE other than HY000, those of the engine included.
 var sqlStates = map[string][]Code{
-	"01000": {1265},
+	"01000": {1265, 3751},
 	"08004": {1040},
 	"08S01": {1043, 1047, 1053, 1153},
 	"21000": {1222, 1241, 1242},
 	"21S01": {1136},
 	"22001": {1406},
-	"22003": {1264, 1690},
+	"22003": {1264, 1690, 3752},
 	"22007": {1292},
 	"22008": {1441},
 	"22012": {1365},
