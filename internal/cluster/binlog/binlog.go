@@ -20,12 +20,8 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-const (
-	// SettingsKey holds the pb.BinlogSettings in etcd.
-	SettingsKey = "binlog/settings"
-	// pollInterval separates the reads of the head by a reader that waits for it.
-	pollInterval = 20 * time.Millisecond
-)
+// pollInterval separates the reads of the head by a reader that waits for it.
+const pollInterval = 20 * time.Millisecond
 
 // These errors are final for a consumer. All but the first are wrapped with the details.
 var (
@@ -64,25 +60,6 @@ type Reader struct {
 // NewReader returns a Reader.
 func NewReader(kv *kvclient.Client, metadata metakv.Store) *Reader {
 	return &Reader{kv: kv, metadata: metadata}
-}
-
-// ReadSettings returns empty settings if the binlog has never been enabled, and the revision that wrote them.
-func ReadSettings(ctx context.Context, metadata metakv.Store) (settings *pb.BinlogSettings, revision int64, _ error) {
-	entry, err := metadata.Get(ctx, SettingsKey)
-	if err != nil {
-		return nil, 0, err
-	}
-	settings = new(pb.BinlogSettings)
-	if err := settings.UnmarshalVT(entry.Value); err != nil {
-		return nil, 0, fmt.Errorf("decode key=%q: %w", SettingsKey, err)
-	}
-	return settings, entry.ModRevision, nil
-}
-
-// PutSettings returns the operation that stores settings. The caller makes it conditional on their previous revision.
-func PutSettings(settings *pb.BinlogSettings) metakv.Operation {
-	value, _ := settings.MarshalVT() // The settings always encode.
-	return metakv.Put(SettingsKey, value)
 }
 
 // GetSettings reads only meta, and fails with ErrDisabled.

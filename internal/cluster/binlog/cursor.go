@@ -89,6 +89,7 @@ func (cursor *Cursor) GetPosition() (fileIndex uint32, offset uint64) {
 }
 
 // Read returns the next events. At the end of the log it waits up to timeout for more, and then returns a batch without events.
+// Such a batch also announces a new file that is still empty.
 // It fails with ErrGap, ErrPurged or ErrDisabled if the log cannot continue without omitting a change.
 func (cursor *Cursor) Read(ctx context.Context, timeout time.Duration) (Batch, error) {
 	runtime := cursor.reader.kv.GetRuntime()
@@ -107,6 +108,10 @@ func (cursor *Cursor) Read(ctx context.Context, timeout time.Duration) (Batch, e
 			err = cursor.makeOffsetError()
 		case cursor.log.settings.Failure != "":
 			err = makeGapError(cursor.log.settings.Failure)
+		case cursor.fileIndex != cursor.log.head.LastFile.FileIndex:
+			// A client that knows only the previous file could not resume once that is purged.
+			cursor.fileIndex, cursor.offset, cursor.minOffset = cursor.log.head.LastFile.FileIndex, fileHeaderBytes, 0
+			return Batch{FileIndex: cursor.fileIndex, Offset: cursor.offset}, nil
 		case remainingTime <= 0:
 			return batch, nil
 		default:

@@ -73,20 +73,11 @@ func (client *Client) checkSecondaryKeys(ctx context.Context, startTimestamp uin
 			return verdictDecided, status.GetCommitTimestamp(), nil
 		default:
 			// After an accepted loss, a missing lock proves nothing.
-			if lossTimestamp, err := client.getLossTimestamp(ctx); err != nil || lossTimestamp > staged.StagedTimestamp {
+			if lossTimestamp, err := metakv.ReadLossTimestamp(ctx, client.metadata); err != nil || lossTimestamp > staged.StagedTimestamp {
 				return verdictUnknown, staged.StagedTimestamp, err
 			}
 			return verdictDecided, 0, nil
 		}
 	}
 	return found, staged.StagedTimestamp, nil
-}
-
-// getLossTimestamp returns the value of metakv.LossTimestampKey, or 0.
-func (client *Client) getLossTimestamp(ctx context.Context) (uint64, error) {
-	entries, _, err := client.metadata.List(ctx, metakv.LossTimestampKey)
-	if err != nil || len(entries) == 0 {
-		return 0, err
-	}
-	return metakv.DecodeNumber(entries[0])
 }

@@ -286,6 +286,8 @@ func (job *Job) getPhase() string {
 			return "finalize"
 		}
 		return "validate"
+	case pb.JobStep_JOB_STEP_RECORD:
+		return "record"
 	default:
 		return "plan"
 	}

@@ -169,6 +169,16 @@ const (
 	RecentWriteFloor Safeguard = "recent_write_floor"
 )
 
+// The safeguards of journal/binlog-recording.md.
+const (
+	// Without BinlogFence, a writer of the binlog overwrites a head that it has not read.
+	BinlogFence Safeguard = "binlog_fence"
+	// Without BinlogLossCheck, the binlog continues after an accepted loss.
+	BinlogLossCheck Safeguard = "binlog_loss_check"
+	// Without BinlogSchemaOrder, the job lists the schema changes before it takes the timestamp of an interval.
+	BinlogSchemaOrder Safeguard = "binlog_schema_order"
+)
+
 // The safeguards of journal/serial-order.md.
 const (
 	// Without MovedRowCheck, a write ignores that the snapshot has shown its row under another primary key.

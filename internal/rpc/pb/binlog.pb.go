@@ -28,17 +28,20 @@ type BinlogSettings struct {
 	SourceUuid []byte `protobuf:"bytes,1,opt,name=source_uuid,json=sourceUuid,proto3" json:"source_uuid,omitempty"`
 	// Issued when the binlog was first enabled. A later log derives its first GTID and file from it.
 	OriginTimestamp uint64 `protobuf:"varint,2,opt,name=origin_timestamp,json=originTimestamp,proto3" json:"origin_timestamp,omitempty"`
-	// The keyspace of the log, or 0 while the binlog is disabled. Each log has a new one.
+	// The keyspace of the log, or 0 until the job has created it. Each log has a new one.
 	KeyspaceId uint32 `protobuf:"varint,3,opt,name=keyspace_id,json=keyspaceId,proto3" json:"keyspace_id,omitempty"`
-	// The job that records the log, or has recorded it.
+	// The job that creates and records the log, or 0 while the binlog is disabled.
 	JobId   uint64         `protobuf:"varint,4,opt,name=job_id,json=jobId,proto3" json:"job_id,omitempty"`
 	Options *BinlogOptions `protobuf:"bytes,5,opt,name=options,proto3" json:"options,omitempty"`
 	// If set, the log has ended for this reason, and later commits are missing from it.
 	Failure string `protobuf:"bytes,6,opt,name=failure,proto3" json:"failure,omitempty"`
 	// With failure: the log may also have lost transactions, or hold some that the tables have lost. Nobody may read it.
-	IsUnreliable  bool `protobuf:"varint,7,opt,name=is_unreliable,json=isUnreliable,proto3" json:"is_unreliable,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	// It is not stored, but follows from a loss that was accepted after start_timestamp.
+	IsUnreliable bool `protobuf:"varint,7,opt,name=is_unreliable,json=isUnreliable,proto3" json:"is_unreliable,omitempty"`
+	// The log has the commits after this timestamp.
+	StartTimestamp uint64 `protobuf:"varint,8,opt,name=start_timestamp,json=startTimestamp,proto3" json:"start_timestamp,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BinlogSettings) Reset() {
@@ -118,6 +121,13 @@ func (x *BinlogSettings) GetIsUnreliable() bool {
 		return x.IsUnreliable
 	}
 	return false
+}
+
+func (x *BinlogSettings) GetStartTimestamp() uint64 {
+	if x != nil {
+		return x.StartTimestamp
+	}
+	return 0
 }
 
 type BinlogOptions struct {
@@ -203,8 +213,10 @@ type BinlogHead struct {
 	LastTimestamp uint64 `protobuf:"varint,8,opt,name=last_timestamp,json=lastTimestamp,proto3" json:"last_timestamp,omitempty"`
 	// The chunks below this index have been deleted.
 	UndeletedChunkIndex uint64 `protobuf:"varint,9,opt,name=undeleted_chunk_index,json=undeletedChunkIndex,proto3" json:"undeleted_chunk_index,omitempty"`
-	unknownFields       protoimpl.UnknownFields
-	sizeCache           protoimpl.SizeCache
+	// Raised by each new writer, also within one term.
+	WriterSequence uint64 `protobuf:"varint,10,opt,name=writer_sequence,json=writerSequence,proto3" json:"writer_sequence,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *BinlogHead) Reset() {
@@ -296,6 +308,13 @@ func (x *BinlogHead) GetLastTimestamp() uint64 {
 func (x *BinlogHead) GetUndeletedChunkIndex() uint64 {
 	if x != nil {
 		return x.UndeletedChunkIndex
+	}
+	return 0
+}
+
+func (x *BinlogHead) GetWriterSequence() uint64 {
+	if x != nil {
+		return x.WriterSequence
 	}
 	return 0
 }
@@ -490,7 +509,7 @@ var File_binlog_proto protoreflect.FileDescriptor
 
 const file_binlog_proto_rawDesc = "" +
 	"\n" +
-	"\fbinlog.proto\x12\trangefill\"\x87\x02\n" +
+	"\fbinlog.proto\x12\trangefill\"\xb0\x02\n" +
 	"\x0eBinlogSettings\x12\x1f\n" +
 	"\vsource_uuid\x18\x01 \x01(\fR\n" +
 	"sourceUuid\x12)\n" +
@@ -500,11 +519,12 @@ const file_binlog_proto_rawDesc = "" +
 	"\x06job_id\x18\x04 \x01(\x04R\x05jobId\x122\n" +
 	"\aoptions\x18\x05 \x01(\v2\x18.rangefill.BinlogOptionsR\aoptions\x12\x18\n" +
 	"\afailure\x18\x06 \x01(\tR\afailure\x12#\n" +
-	"\ris_unreliable\x18\a \x01(\bR\fisUnreliable\"\x8b\x01\n" +
+	"\ris_unreliable\x18\a \x01(\bR\fisUnreliable\x12'\n" +
+	"\x0fstart_timestamp\x18\b \x01(\x04R\x0estartTimestamp\"\x8b\x01\n" +
 	"\rBinlogOptions\x12+\n" +
 	"\x11retention_seconds\x18\x01 \x01(\x04R\x10retentionSeconds\x12%\n" +
 	"\x0etable_patterns\x18\x02 \x03(\tR\rtablePatterns\x12&\n" +
-	"\x0fmax_lag_seconds\x18\x03 \x01(\x04R\rmaxLagSeconds\"\xb0\x03\n" +
+	"\x0fmax_lag_seconds\x18\x03 \x01(\x04R\rmaxLagSeconds\"\xd9\x03\n" +
 	"\n" +
 	"BinlogHead\x12#\n" +
 	"\rfencing_token\x18\x01 \x01(\x03R\ffencingToken\x12-\n" +
@@ -516,7 +536,9 @@ const file_binlog_proto_rawDesc = "" +
 	"\x10next_chunk_index\x18\x06 \x01(\x04R\x0enextChunkIndex\x126\n" +
 	"\x17next_transaction_number\x18\a \x01(\x04R\x15nextTransactionNumber\x12%\n" +
 	"\x0elast_timestamp\x18\b \x01(\x04R\rlastTimestamp\x122\n" +
-	"\x15undeleted_chunk_index\x18\t \x01(\x04R\x13undeletedChunkIndex\"\xd9\x01\n" +
+	"\x15undeleted_chunk_index\x18\t \x01(\x04R\x13undeletedChunkIndex\x12'\n" +
+	"\x0fwriter_sequence\x18\n" +
+	" \x01(\x04R\x0ewriterSequence\"\xd9\x01\n" +
 	"\n" +
 	"BinlogFile\x12\x1d\n" +
 	"\n" +

@@ -30,6 +30,7 @@ func (m *BinlogSettings) CloneVT() *BinlogSettings {
 	r.Options = m.Options.CloneVT()
 	r.Failure = m.Failure
 	r.IsUnreliable = m.IsUnreliable
+	r.StartTimestamp = m.StartTimestamp
 	if rhs := m.SourceUuid; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -83,6 +84,7 @@ func (m *BinlogHead) CloneVT() *BinlogHead {
 	r.NextTransactionNumber = m.NextTransactionNumber
 	r.LastTimestamp = m.LastTimestamp
 	r.UndeletedChunkIndex = m.UndeletedChunkIndex
+	r.WriterSequence = m.WriterSequence
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -178,6 +180,9 @@ func (this *BinlogSettings) EqualVT(that *BinlogSettings) bool {
 	if this.IsUnreliable != that.IsUnreliable {
 		return false
 	}
+	if this.StartTimestamp != that.StartTimestamp {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -250,6 +255,9 @@ func (this *BinlogHead) EqualVT(that *BinlogHead) bool {
 		return false
 	}
 	if this.UndeletedChunkIndex != that.UndeletedChunkIndex {
+		return false
+	}
+	if this.WriterSequence != that.WriterSequence {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -374,6 +382,11 @@ func (m *BinlogSettings) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.StartTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StartTimestamp))
+		i--
+		dAtA[i] = 0x40
 	}
 	if m.IsUnreliable {
 		i--
@@ -508,6 +521,11 @@ func (m *BinlogHead) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.WriterSequence != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.WriterSequence))
+		i--
+		dAtA[i] = 0x50
 	}
 	if m.UndeletedChunkIndex != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.UndeletedChunkIndex))
@@ -762,6 +780,9 @@ func (m *BinlogSettings) SizeVT() (n int) {
 	if m.IsUnreliable {
 		n += 2
 	}
+	if m.StartTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.StartTimestamp))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -822,6 +843,9 @@ func (m *BinlogHead) SizeVT() (n int) {
 	}
 	if m.UndeletedChunkIndex != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.UndeletedChunkIndex))
+	}
+	if m.WriterSequence != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.WriterSequence))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -1104,6 +1128,25 @@ func (m *BinlogSettings) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsUnreliable = bool(v != 0)
+		case 8:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field StartTimestamp", wireType)
+			}
+			m.StartTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.StartTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -1477,6 +1520,25 @@ func (m *BinlogHead) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.UndeletedChunkIndex |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 10:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field WriterSequence", wireType)
+			}
+			m.WriterSequence = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.WriterSequence |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}
