@@ -37,6 +37,7 @@ type versionSorter struct {
 	versions    []*pb.RowVersion
 	// bufferedBytes is the size of versions, and totalBytes includes that of the runs.
 	bufferedBytes, totalBytes int
+	totalCount int
 	runs                      []*spillFile
 }
 
@@ -52,6 +53,7 @@ func (sorter *versionSorter) addVersions(versions []*pb.RowVersion) error {
 		sizeBytes := getMemoryBytes(version)
 		sorter.bufferedBytes, sorter.totalBytes = sorter.bufferedBytes+sizeBytes, sorter.totalBytes+sizeBytes
 	}
+	sorter.totalCount += len(versions)
 	if sorter.versions = append(sorter.versions, versions...); sorter.bufferedBytes <= sorter.memoryBytes {
 		return nil
 	}

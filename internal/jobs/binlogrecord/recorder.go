@@ -1,0 +1,240 @@
+package binlogrecord
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"time"
+
+	"rangefill/internal/cluster/binlog"
+	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/owner"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/faults"
+	"rangefill/internal/rpc/pb"
+)
+
+const (
+	// closingDelay is the age of an interval's end. A commit that reaches its leader later than that after its timestamp has to take another.
+	closingDelay = 100 * time.Millisecond
+	// Polls are minPollInterval apart, or pollIntervalPerRange for each range if that is more.
+	minPollInterval      = 100 * time.Millisecond
+	pollIntervalPerRange = 750 * time.Nanosecond
+	// maxIdleDuration is how far the head stays behind while nothing is written.
+	maxIdleDuration = 250 * time.Millisecond
+	// checkpointInterval separates the advances of the protection, and the purges.
+	checkpointInterval = 2 * time.Second
+	// A backlog is read in intervals from minIntervalLength to maxIntervalLength, whose versions take about targetIntervalBytes.
+	// Each costs a pass over the delta of the changed ranges, so they are as long as the temporary files allow.
+	minIntervalLength, maxIntervalLength = 2 * time.Second, 24 * time.Hour
+	targetIntervalBytes                  = 1 << 30
+	defaultSortMemoryBytes               = 64 << 20
+	defaultMaxBulkBytes                  = 1 << 30
+)
+
+// recorder is JOB_STEP_RECORD, until the first error.
+type recorder struct {
+	Kind
+	driver   *owner.Driver
+	settings *pb.BinlogSettings
+	writer   *binlog.Writer
+	versions *kvclient.VersionReader
+	tables   *tableSet
+	// protection is the job's entry in etcd, as last read.
+	protection metakv.Entry
+	// resolvedTimestamp and schemaRevision are ahead of the head's while nothing is written.
+	resolvedTimestamp uint64
+	schemaRevision    int64
+	// previousTimestamp was issued for the previous interval.
+	previousTimestamp uint64
+	intervalLength    time.Duration
+	// intervalBytes and rowCount describe the current interval.
+	intervalBytes, rowCount int
+	checkpointUptime        time.Duration
+}
+
+func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings *pb.BinlogSettings) error {
+	kind.SortMemoryBytes, kind.MaxBulkBytes = cmp.Or(kind.SortMemoryBytes, defaultSortMemoryBytes), cmp.Or(kind.MaxBulkBytes, defaultMaxBulkBytes)
+	job := &recorder{Kind: kind, driver: driver, settings: settings, versions: driver.KV.NewVersionReader(), intervalLength: minIntervalLength}
+	if err := job.checkContinuity(ctx); err != nil {
+		return err
+	}
+	// A read of an unavailable range has no timeout, but must not outlast the log.
+	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, 0)
+	group.Go(func() error { return superviseLog(ctx, driver) })
+	err := job.recordIntervals(ctx, transactions)
+	group.Go(func() error { return err })
+	return group.Wait()
+}
+
+// recordIntervals never returns nil.
+func (job *recorder) recordIntervals(ctx context.Context, transactions *txn.Client) (err error) {
+	driver := job.driver
+	if job.writer, err = binlog.OpenWriter(ctx, driver.KV, transactions, job.settings, driver.Claim.FencingToken); err != nil {
+		return err
+	}
+	head := job.writer.GetHead()
+	job.resolvedTimestamp, job.schemaRevision = head.ResolvedTimestamp, head.SchemaRevision
+	defer reportProgress(nil)
+	reportProgress(head)
+	definitions, err := driver.Catalog.ListTablesAtRevision(ctx, head.SchemaRevision)
+	if err != nil {
+		return err
+	}
+	if job.tables, err = newTableSet(job.settings.Options.TablePatterns, definitions); err != nil {
+		return err
+	}
+	for {
+		startUptime := driver.Runtime.GetUptime()
+		hasBacklog, err := job.recordInterval(ctx)
+		if err == nil && startUptime-job.checkpointUptime >= checkpointInterval {
+			err = job.commitCheckpoint(ctx)
+		}
+		if err == nil && !hasBacklog {
+			pollInterval := max(minPollInterval, time.Duration(job.versions.GetRangeCount())*pollIntervalPerRange)
+			err = concurrency.Sleep(ctx, driver.Runtime, startUptime+pollInterval-driver.Runtime.GetUptime())
+		}
+		if err = cmp.Or(err, ctx.Err()); err != nil {
+			return err
+		}
+	}
+}
+
+// chooseIntervalEnd returns a timestamp that the oracle has passed.
+func (job *recorder) chooseIntervalEnd(ctx context.Context) (endTimestamp uint64, hasBacklog bool, _ error) {
+	timestamp, err := job.driver.KV.GetTimestamp(ctx)
+	if err != nil {
+		return 0, false, err
+	}
+	// After a backward jump of its clock, the oracle advances only its counter.
+	endTimestamp, job.previousTimestamp = max(keys.AddDuration(timestamp, -closingDelay), job.previousTimestamp), timestamp
+	limit := keys.AddDuration(job.resolvedTimestamp, job.intervalLength)
+	return min(endTimestamp, limit), limit < endTimestamp, nil
+}
+
+// recordInterval appends and publishes the next interval.
+func (job *recorder) recordInterval(ctx context.Context) (hasBacklog bool, err error) {
+	var changes []catalog.SchemaChange
+	listChanges := func() (err error) {
+		changes, _, err = job.driver.Catalog.ReadSchemaChanges(ctx, job.schemaRevision)
+		return err
+	}
+	if faults.IsDisabled(faults.BinlogSchemaOrder) {
+		err = cmp.Or(listChanges(), concurrency.Sleep(ctx, job.driver.Runtime, 2*closingDelay))
+	}
+	endTimestamp, hasBacklog, timestampError := job.chooseIntervalEnd(ctx)
+	if err = cmp.Or(err, timestampError); err != nil || endTimestamp <= job.resolvedTimestamp {
+		return false, err
+	}
+	// A commit up to endTimestamp has used a definition that etcd had before that timestamp was issued.
+	if !faults.IsDisabled(faults.BinlogSchemaOrder) {
+		if err := listChanges(); err != nil {
+			return false, err
+		}
+	}
+	job.intervalBytes, job.rowCount = 0, 0
+	minTimestamp := job.resolvedTimestamp + 1
+	for _, change := range changes {
+		if change.Timestamp > endTimestamp {
+			break
+		}
+		// A change has its timestamp before its commit, so the log may already be past that. No row has been committed under it then.
+		if err := job.appendCommits(ctx, change.Timestamp); err != nil {
+			return false, err
+		}
+		if err := job.appendSchemaChange(ctx, change.SchemaChange, max(job.resolvedTimestamp, minTimestamp)); err != nil {
+			return false, err
+		}
+		job.schemaRevision = change.Revision
+	}
+	if err := job.appendCommits(ctx, endTimestamp); err != nil {
+		return false, err
+	}
+	if job.intervalBytes > targetIntervalBytes || !hasBacklog {
+		job.intervalLength = max(job.intervalLength/2, minIntervalLength)
+	} else if job.intervalBytes < targetIntervalBytes/2 {
+		job.intervalLength = min(2*job.intervalLength, maxIntervalLength)
+	}
+	return hasBacklog, job.publishInterval(ctx)
+}
+
+func (job *recorder) publishInterval(ctx context.Context) error {
+	previous := job.writer.GetHead()
+	if !job.writer.HasUnpublishedTransactions() && job.resolvedTimestamp < keys.AddDuration(previous.ResolvedTimestamp, maxIdleDuration) && job.resolvedTimestamp < job.previousTimestamp-keys.MaxCounter {
+		return nil
+	}
+	if err := job.checkContinuity(ctx); err != nil {
+		return err
+	}
+	if err := job.writer.Publish(ctx, job.resolvedTimestamp, job.schemaRevision, job.getRetention()); err != nil {
+		return err
+	}
+	reportProgress(job.writer.GetHead())
+	transactionCounter.Add(float64(job.writer.GetHead().NextTransactionNumber - previous.NextTransactionNumber))
+	rowCounter.Add(float64(job.rowCount))
+	return nil
+}
+
+func (job *recorder) getRetention() time.Duration {
+	return time.Duration(job.settings.Options.RetentionSeconds) * time.Second
+}
+
+// checkContinuity fails unless the log may continue with what has been read so far.
+func (job *recorder) checkContinuity(ctx context.Context) (err error) {
+	job.settings, job.protection, err = readContinuity(ctx, job.driver)
+	return err
+}
+
+// readContinuity returns the job's settings and protection. A protection that exists has never been absent.
+func readContinuity(ctx context.Context, driver *owner.Driver) (*pb.BinlogSettings, metakv.Entry, error) {
+	protection, err := driver.Metadata.Get(ctx, queue.MakeProtectionKey(driver.JobID))
+	if err != nil {
+		return nil, protection, err
+	}
+	settings, _, err := binlog.ReadSettings(ctx, driver.Metadata)
+	switch {
+	case err != nil:
+	case settings.JobId != driver.JobID:
+		err = fmt.Errorf("%w: the binlog was disabled", owner.ErrConflict)
+	case settings.Failure != "":
+		err = makeFailure("%s", settings.Failure)
+	case !protection.Exists():
+		err = makeFailure("its recording has fallen more than max_lag=%s behind, and the stores have deleted the history that it needs", getMaxLag(settings))
+	}
+	return settings, protection, err
+}
+
+// superviseLog returns once the log has ended.
+func superviseLog(ctx context.Context, driver *owner.Driver) error {
+	for {
+		if err := concurrency.Sleep(ctx, driver.Runtime, checkpointInterval); err != nil {
+			return err
+		}
+		if _, _, err := readContinuity(ctx, driver); err != nil {
+			return err
+		}
+	}
+}
+
+// commitCheckpoint releases the history and the schema changes that the published log has passed, and the files beyond the retention.
+func (job *recorder) commitCheckpoint(ctx context.Context) error {
+	driver, head := job.driver, job.writer.GetHead()
+	job.checkpointUptime = driver.Runtime.GetUptime()
+	// If a condition fails, the next checkContinuity or the end of the term shows why.
+	_, err := queue.CommitUntilKnown(ctx, driver.Runtime, driver.Metadata,
+		[]metakv.Condition{metakv.RequireCreatedAt(driver.Claim.Key, driver.Claim.FencingToken), metakv.RequireModifiedAt(job.protection.Key, job.protection.ModRevision)},
+		putProtection(job.settings, head.ResolvedTimestamp), catalog.RetainSchemaChanges(head.SchemaRevision))
+	if err != nil {
+		return err
+	}
+	hasMore, err := job.writer.PurgeFiles(ctx, keys.AddDuration(head.ResolvedTimestamp, -job.getRetention()))
+	if hasMore {
+		job.checkpointUptime -= checkpointInterval
+	}
+	return err
+}
