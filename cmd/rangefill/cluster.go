@@ -123,6 +123,9 @@ func printClusterStatus(output io.Writer, status *admin.Status) {
 	printUnverifiedIndexes(output, status.UnverifiedIndexes)
 	printUnverifiedTables(output, status.UnverifiedTables)
 	printSuspectTables(output, status.SuspectTables, false)
+	if status.Binlog != nil {
+		fmt.Fprintf(output, "\nBinlog: %s\n", escapeText(status.Binlog.FormatSummary()))
+	}
 	for _, snapshot := range status.ProtectedSnapshots {
 		fmt.Fprintf(output, "\nProtected snapshot: job %d keeps all row versions since %s until it ends\n", snapshot.JobID, snapshot.SnapshotTime.Format(time.RFC3339))
 	}

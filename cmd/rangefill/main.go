@@ -111,7 +111,7 @@ The exit status is 0 on success, 1 on failure and 2 on a usage error.`,
 		},
 	}
 	addCommandGroup(root, "Use and operate a cluster:",
-		newBackupCommand(), newCertsCommand(), newClusterCommand(), newImportCommand(), newIndexCommand(), newJobCommand(), newRangeCommand(), newSQLCommand())
+		newBackupCommand(), newBinlogCommand(), newCertsCommand(), newClusterCommand(), newImportCommand(), newIndexCommand(), newJobCommand(), newRangeCommand(), newSQLCommand())
 	addCommandGroup(root, "Run one node:", newMetaCommand(), newStoreCommand(), newWorkerCommand(), newGatewayCommand())
 	addCommandGroup(root, "Test and measure:", newBenchCommand(), newChurnCommand(), newDemoCommand(), newWorkloadCommand())
 	root.AddCommand(newVersionCommand())

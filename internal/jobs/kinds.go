@@ -2,6 +2,7 @@ package jobs
 
 import (
 	"rangefill/internal/jobs/backup"
+	"rangefill/internal/jobs/binlogrecord"
 	"rangefill/internal/jobs/indexbuild"
 	"rangefill/internal/jobs/indexdrop"
 	"rangefill/internal/jobs/indexverify"
@@ -34,5 +35,6 @@ func MakeKinds(options sizing.Options) map[pb.JobKind]Kind {
 		pb.JobKind_JOB_KIND_BACKUP:          &backup.Kind{Sizing: options},
 		pb.JobKind_JOB_KIND_RESTORE:         &restore.Kind{Sizing: options},
 		pb.JobKind_JOB_KIND_RESTORE_INDEXES: restore.IndexKind{Planner: planner},
+		pb.JobKind_JOB_KIND_BINLOG:          binlogrecord.Kind{},
 	}
 }

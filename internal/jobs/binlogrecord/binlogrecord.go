@@ -55,7 +55,9 @@ func (kind Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 	case pb.JobStep_JOB_STEP_PLAN:
 		return protectHistory(ctx, driver, settings, isUnchanged)
 	case pb.JobStep_JOB_STEP_CREATE_LOG:
-		return withTransactions(ctx, driver, func(transactions *txn.Client) error { return createLog(ctx, driver, transactions, settings, isUnchanged) })
+		return withTransactions(ctx, driver, func(transactions *txn.Client) error {
+			return createLog(ctx, driver, transactions, settings, isUnchanged)
+		})
 	case pb.JobStep_JOB_STEP_RECORD:
 		return withTransactions(ctx, driver, func(transactions *txn.Client) error { return kind.recordLog(ctx, driver, transactions, settings) })
 	default:

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 
 	"github.com/dustin/go-humanize"
@@ -165,8 +166,7 @@ func (job *recorder) appendBulkRows(ctx context.Context, table *pb.Table, timest
 				table.Database, table.Name, humanize.IBytes(job.MaxBulkBytes)))
 			return nil
 		}
-		// The snapshot of a past time admits the commits that were forced since, and reads no index.
-		pairs, remainingSpan, err := kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: job.resolvedTimestamp, Span: span, ForcedListTimestamp: kvclientRowsOnly})
+		pairs, remainingSpan, err := kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: job.resolvedTimestamp, Span: span, ForcedListTimestamp: math.MaxUint64})
 		if err != nil {
 			return err
 		}

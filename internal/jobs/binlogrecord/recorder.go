@@ -3,6 +3,7 @@ package binlogrecord
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -54,8 +55,8 @@ type recorder struct {
 	previousTimestamp uint64
 	intervalLength    time.Duration
 	// intervalBytes and rowCount describe the current interval.
-	intervalBytes, rowCount int
-	checkpointUptime        time.Duration
+	intervalBytes, rowCount             int
+	checkpointUptime, publicationUptime time.Duration
 }
 
 func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings *pb.BinlogSettings) error {
@@ -65,11 +66,19 @@ func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactio
 		return err
 	}
 	// A read of an unavailable range has no timeout, but must not outlast the log.
-	group, ctx := concurrency.NewGroup(ctx, driver.Runtime, 0)
-	group.Go(func() error { return superviseLog(ctx, driver) })
-	err := job.recordIntervals(ctx, transactions)
-	group.Go(func() error { return err })
-	return group.Wait()
+	group, groupContext := concurrency.NewGroup(ctx, driver.Runtime, 0)
+	group.Go(func() error { return superviseLog(groupContext, driver) })
+	recordError := job.recordIntervals(groupContext, transactions)
+	group.Go(func() error { return recordError })
+	err := group.Wait()
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
+		// The next attempt finds the schema change that has dropped it, so the engine must not fail the job.
+		return fmt.Errorf("%w: %s", owner.ErrConflict, err.Error())
+	}
+	if _, isFailure := errors.AsType[*pb.JobFailure](err); isFailure || ctx.Err() != nil {
+		return err
+	}
+	return errors.Join(err, driver.SetWaitReason(ctx, "retrying after an error: "+err.Error()))
 }
 
 // recordIntervals never returns nil.
@@ -165,9 +174,11 @@ func (job *recorder) recordInterval(ctx context.Context) (hasBacklog bool, err e
 
 func (job *recorder) publishInterval(ctx context.Context) error {
 	previous := job.writer.GetHead()
-	if !job.writer.HasUnpublishedTransactions() && job.resolvedTimestamp < keys.AddDuration(previous.ResolvedTimestamp, maxIdleDuration) && job.resolvedTimestamp < job.previousTimestamp-keys.MaxCounter {
+	uptime := job.driver.Runtime.GetUptime()
+	if !job.writer.HasUnpublishedTransactions() && uptime-job.publicationUptime < maxIdleDuration {
 		return nil
 	}
+	job.publicationUptime = uptime
 	if err := job.checkContinuity(ctx); err != nil {
 		return err
 	}
@@ -177,7 +188,7 @@ func (job *recorder) publishInterval(ctx context.Context) error {
 	reportProgress(job.writer.GetHead())
 	transactionCounter.Add(float64(job.writer.GetHead().NextTransactionNumber - previous.NextTransactionNumber))
 	rowCounter.Add(float64(job.rowCount))
-	return nil
+	return job.driver.SetWaitReason(ctx, "")
 }
 
 func (job *recorder) getRetention() time.Duration {

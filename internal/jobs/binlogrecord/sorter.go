@@ -37,7 +37,7 @@ type versionSorter struct {
 	versions    []*pb.RowVersion
 	// bufferedBytes is the size of versions, and totalBytes includes that of the runs.
 	bufferedBytes, totalBytes int
-	totalCount int
+	totalCount                int
 	runs                      []*spillFile
 }
 

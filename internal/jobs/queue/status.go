@@ -107,10 +107,12 @@ var routineKinds = []string{
 	FormatJobKind(pb.JobKind_JOB_KIND_INDEX_DROP), FormatJobKind(pb.JobKind_JOB_KIND_INDEX_VERIFY), FormatJobKind(pb.JobKind_JOB_KIND_RESTORE_INDEXES),
 }
 
-// ListStatuses is ListAllStatuses without the finished jobs of routine kinds.
+// ListStatuses is ListAllStatuses without the finished jobs of routine kinds, and without that of the binlog, which has no end.
 func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
 	statuses, err := client.ListAllStatuses(ctx)
-	return slices.DeleteFunc(statuses, func(status *JobStatus) bool { return status.IsFinished() && slices.Contains(routineKinds, status.Kind) }), err
+	return slices.DeleteFunc(statuses, func(status *JobStatus) bool {
+		return status.IsFinished() && slices.Contains(routineKinds, status.Kind) || status.Kind == FormatJobKind(pb.JobKind_JOB_KIND_BINLOG)
+	}), err
 }
 
 // ListAllStatuses reports all jobs, oldest first. The result is never nil.
@@ -240,7 +242,7 @@ func (job *Job) makeStatus(environment statusEnvironment) *JobStatus {
 		job.fillCopyForecast(status, environment, pb.SubtaskKind_SUBTASK_KIND_SCAN)
 	} else if summary.Kind == pb.JobKind_JOB_KIND_RESTORE {
 		job.fillRestoreForecast(status, environment)
-	} else {
+	} else if summary.Kind != pb.JobKind_JOB_KIND_BINLOG {
 		job.fillForecast(status, environment, int(uniqueCount))
 	}
 	status.WaitReason = job.getWaitReason(status, environment)

@@ -179,7 +179,7 @@ func (worker *worker) reconcileExecutions(ctx context.Context, state *queue.Stat
 		}
 	}
 	jobs := state.ListJobs()
-	if len(jobs) == 0 {
+	if !slices.ContainsFunc(jobs, func(job *queue.Job) bool { return job.Record.Kind != pb.JobKind_JOB_KIND_BINLOG }) {
 		worker.freeSlots = nil
 		clear(worker.blockedJobs)
 	}

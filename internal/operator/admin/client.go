@@ -11,11 +11,13 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/go-sql-driver/mysql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/node"
@@ -36,6 +38,9 @@ type Client struct {
 	Jobs           *queue.Client
 
 	joinAddresses []string
+	// kv is created by getKV.
+	kv     *kvclient.Client
+	kvOnce sync.Once
 }
 
 // NewClient wraps a meta client. Close closes it.
@@ -80,6 +85,11 @@ func getLocalAddresses(cluster *localcluster.Cluster, role node.Role) []string {
 		}
 	}
 	return append(running, others...)
+}
+
+func (client *Client) getKV() *kvclient.Client {
+	client.kvOnce.Do(func() { client.kv = kvclient.Connect(client.Meta) })
+	return client.kv
 }
 
 // Close closes all connections.

@@ -18,6 +18,9 @@ type ProtectedSnapshot struct {
 func listProtectedSnapshots(protections []*pb.Protection) []ProtectedSnapshot {
 	snapshots := []ProtectedSnapshot{}
 	for _, protection := range protections {
+		if protection.IsAdvancing {
+			continue // The status of the binlog describes it.
+		}
 		snapshots = append(snapshots, ProtectedSnapshot{
 			JobID: protection.JobId, SnapshotTime: keys.GetWallTime(protection.Timestamp).UTC(), ExpiryTime: keys.GetWallTime(protection.ExpiryTimestamp).UTC(),
 		})

@@ -42,6 +42,8 @@ type Status struct {
 	UnverifiedIndexes  []UnverifiedIndex   `json:"unverified_indexes"`
 	AppendLimits       []AppendLimit       `json:"append_limits"`
 	ProtectedSnapshots []ProtectedSnapshot `json:"protected_snapshots"`
+	// Binlog is nil unless it is enabled.
+	Binlog *BinlogStatus `json:"binlog,omitempty"`
 	// UnverifiedTables wait for a verification of their rows, or have failed one.
 	UnverifiedTables []UnverifiedTable `json:"unverified_tables"`
 	// SuspectTables is empty once the upgrade from format 6 is finalized.
@@ -183,6 +185,16 @@ func (client *Client) GetStatus(ctx context.Context) (*Status, error) {
 			probing.Go(func() { status.Nodes[index] = probeLocalNode(ctx, client.Local, member) })
 		}
 	}
+	probing.Go(func() {
+		requestContext, cancel := context.WithTimeout(ctx, StatusTimeout-probeTimeout)
+		defer cancel()
+		if client.checkMetaProcesses() != nil {
+			return
+		}
+		if binlog, err := client.GetBinlogStatus(requestContext); err == nil && binlog.State != BinlogDisabled {
+			status.Binlog = binlog
+		}
+	})
 	view, err := client.readMetaView(ctx)
 	probing.Wait()
 	status.addRecords(appendUnreadyStores(view.records, view.stores))

@@ -10,8 +10,12 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// maxListedNameCount bounds the names in one notice.
-const maxListedNameCount = 10
+const (
+	// maxListedNameCount bounds the names in one notice.
+	maxListedNameCount = 10
+	// maxNormalBinlogLagSeconds covers a change of owner.
+	maxNormalBinlogLagSeconds = 10
+)
 
 // notice is a finding about tables or indexes.
 type notice struct {
@@ -60,6 +64,11 @@ func listDataProblems(status admin.Status) (problems []notice) {
 	addProblem("warning", "tables may have been damaged by an earlier release", suspectTables, "see `rangefill cluster status`")
 	if status.MajorityProblem != "" {
 		problems = append(problems, notice{"warning", "schema and account changes are waiting", status.MajorityProblem})
+	}
+	if binlog := status.Binlog; binlog != nil && binlog.State == admin.BinlogFailed {
+		problems = append(problems, notice{"bad", "the binlog has failed", binlog.FormatSummary()})
+	} else if binlog != nil && binlog.LagSeconds > maxNormalBinlogLagSeconds {
+		problems = append(problems, notice{"warning", "the binlog is behind", binlog.FormatSummary()})
 	}
 	return problems
 }

@@ -28,6 +28,7 @@ type view struct {
 	RangeProblems         []admin.RangeProblem `json:"range_problems"`
 	UnavailableRangeCount uint64               `json:"unavailable_range_count"`
 	DataProblems          []notice             `json:"data_problems"`
+	Binlog                *admin.BinlogStatus  `json:"binlog,omitempty"`
 	Jobs                  []jobView            `json:"jobs"`
 	Nodes                 []nodeView           `json:"nodes"`
 	Points                []point              `json:"points"`
@@ -69,7 +70,7 @@ type nodeView struct {
 
 func makeView(state clusterState, points []point) *view {
 	result := &view{
-		Version: node.GetVersion(), Points: points, RangeCount: state.status.RangeCount,
+		Version: node.GetVersion(), Points: points, RangeCount: state.status.RangeCount, Binlog: state.status.Binlog,
 		UnavailableRangeCount: state.status.UnavailableRangeCount, RangeProblems: state.status.RangeProblems, DataProblems: listDataProblems(state.status),
 	}
 	if state.err != nil {

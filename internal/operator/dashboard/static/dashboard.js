@@ -245,7 +245,8 @@ function renderView(view) {
   const dataProblems = (view.data_problems ?? []).map((problem) => createElement("p", {}, createText(problem.class, `${problem.summary}: `), problem.details));
   replaceContent("summary",
     alerts.length ? createText("bad", alerts.join(" · ")) : createText("good", `all ${view.nodes.length} nodes are healthy`),
-    ` · ${formatCount(view.range_count)} ranges · ${formatCount(points.at(-1)?.statements_per_second ?? 0)} statements/s · ${view.version}`);
+    ` · ${formatCount(view.range_count)} ranges · ${formatCount(points.at(-1)?.statements_per_second ?? 0)} statements/s`,
+    view.binlog?.state === "recording" ? ` · binlog lag ${view.binlog.lag_seconds.toFixed(1)} s` : view.binlog ? ` · binlog ${view.binlog.state}` : "", ` · ${view.version}`);
   document.getElementById("problems").parentElement.hidden = problems.length + nodeProblems.length + dataProblems.length === 0;
   replaceContent("problems", dataProblems, nodeProblems, problems.map((problem) => createElement("p", {},
     createText(problem.is_unavailable ? "bad" : "warning", `${formatCount(problem.range_count)} ${problem.is_unavailable ? "unavailable" : "under-replicated"} ranges: `),

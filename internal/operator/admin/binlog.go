@@ -1,0 +1,136 @@
+package admin
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/google/uuid"
+
+	"rangefill/internal/cluster/binlog"
+	"rangefill/internal/cluster/gc"
+	"rangefill/internal/encoding/keys"
+	"rangefill/internal/encoding/mysqlevent"
+	"rangefill/internal/jobs/queue"
+	"rangefill/internal/rpc/pb"
+)
+
+// The values of BinlogStatus.State.
+const (
+	BinlogDisabled  = "disabled"
+	BinlogStarting  = "starting"
+	BinlogRecording = "recording"
+	BinlogPaused    = "paused"
+	BinlogFailed    = "failed"
+)
+
+// binlogHeadTimeout bounds the wait for the ranges of the log.
+const binlogHeadTimeout = 1500 * time.Millisecond
+
+// BinlogStatus is the output of `binlog status`.
+type BinlogStatus struct {
+	State string `json:"state"`
+	// Problem says why the log has failed or is waiting, or is empty.
+	Problem string `json:"problem"`
+	JobID   uint64 `json:"job_id"`
+	// LagSeconds is the age of the newest time up to which the log has every commit.
+	LagSeconds       float64  `json:"lag_seconds"`
+	RetentionSeconds uint64   `json:"retention_seconds"`
+	MaxLagSeconds    uint64   `json:"max_lag_seconds"`
+	Tables           []string `json:"tables"`
+	SourceUUID       string   `json:"source_uuid"`
+	// The remaining fields are empty while the log cannot be read.
+	ExecutedGTIDs string `json:"gtid_executed"`
+	PurgedGTIDs   string `json:"gtid_purged"`
+	FirstFile     string `json:"first_file"`
+	File          string `json:"file"`
+	Position      uint64 `json:"position"`
+}
+
+// FormatSummary returns the state, the lag and the problem in one line.
+func (status *BinlogStatus) FormatSummary() string {
+	summary := status.State
+	if status.State == BinlogRecording || status.State == BinlogPaused {
+		summary += fmt.Sprintf(", lag %.1f s", status.LagSeconds)
+	}
+	if status.Problem != "" {
+		summary += ": " + status.Problem
+	}
+	if status.State == BinlogFailed {
+		summary += ". `rangefill binlog enable` starts a new log, whose consumers need a new dump"
+	}
+	return summary
+}
+
+// GetBinlogStatus needs only the meta nodes. If the stores do not answer, it reports the lag of the last checkpoint.
+func (client *Client) GetBinlogStatus(ctx context.Context) (*BinlogStatus, error) {
+	settings, _, err := binlog.ReadSettings(ctx, client.Meta.KV)
+	if err != nil || settings.JobId == 0 {
+		return &BinlogStatus{State: BinlogDisabled, Tables: []string{}}, err
+	}
+	options := settings.Options
+	status := &BinlogStatus{
+		State: BinlogFailed, Problem: settings.Failure, JobID: settings.JobId, SourceUUID: uuid.UUID(settings.SourceUuid).String(),
+		RetentionSeconds: options.RetentionSeconds, MaxLagSeconds: options.MaxLagSeconds, Tables: append([]string{}, options.TablePatterns...),
+	}
+	if settings.Failure == "" {
+		if err := client.addBinlogJob(ctx, status, settings); err != nil {
+			return nil, err
+		}
+	}
+	if settings.KeyspaceId == 0 || settings.IsUnreliable {
+		return status, nil
+	}
+	resolvedTimestamp, err := client.addBinlogPositions(ctx, status)
+	if err != nil {
+		return nil, err
+	}
+	timestamp, err := client.Meta.GetTimestamp(ctx)
+	if resolvedTimestamp != 0 {
+		status.LagSeconds = max(keys.GetWallTime(timestamp).Sub(keys.GetWallTime(resolvedTimestamp)).Seconds(), 0)
+	}
+	return status, err
+}
+
+func (client *Client) addBinlogJob(ctx context.Context, status *BinlogStatus, settings *pb.BinlogSettings) error {
+	job, err := client.Jobs.GetStatus(ctx, settings.JobId)
+	if errors.Is(err, queue.ErrJobNotFound) {
+		status.Problem = err.Error()
+		return nil
+	} else if err != nil {
+		return err
+	}
+	switch status.Problem = cmp.Or(job.Error, job.WaitReason); {
+	case job.Error != "":
+	case job.State == "paused":
+		status.State = BinlogPaused
+	case settings.KeyspaceId == 0:
+		status.State = BinlogStarting
+	default:
+		status.State = BinlogRecording
+	}
+	return nil
+}
+
+// addBinlogPositions returns the resolved timestamp of the log, or 0 if that is unknown.
+func (client *Client) addBinlogPositions(ctx context.Context, status *BinlogStatus) (resolvedTimestamp uint64, _ error) {
+	headContext, cancel := context.WithTimeout(ctx, binlogHeadTimeout)
+	defer cancel()
+	log, err := binlog.NewReader(client.getKV(), client.Meta.KV).GetStatus(headContext)
+	if err == nil {
+		sourceUUID := [16]byte(log.Settings.SourceUuid)
+		status.ExecutedGTIDs, status.PurgedGTIDs = mysqlevent.FormatGTIDSet(sourceUUID, log.End.NextNumber-1), mysqlevent.FormatGTIDSet(sourceUUID, log.Start.NextNumber-1)
+		status.FirstFile, status.File, status.Position = mysqlevent.FormatFileName(log.Start.FileIndex), mysqlevent.FormatFileName(log.End.FileIndex), log.End.Offset
+		return log.ResolvedTimestamp, nil
+	}
+	status.Problem = queue.JoinWaitReasons(status.Problem, "the log cannot be read: "+err.Error())
+	protections, _, err := gc.ListProtections(ctx, client.Meta.KV)
+	for _, protection := range protections {
+		if protection.JobId == status.JobID {
+			resolvedTimestamp = protection.Timestamp
+		}
+	}
+	return resolvedTimestamp, err
+}
