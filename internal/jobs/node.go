@@ -95,7 +95,7 @@ func runSession(ctx context.Context, config NodeConfig, mirror *queue.Mirror, mi
 	group.Go(func() error {
 		return owner.Run(ctx, owner.Config{
 			Name: config.Registration.Name, Runtime: config.Runtime, Metadata: config.Metadata, Mirror: mirror, KV: config.KV,
-			Cluster: config.Cluster, Logger: config.Logger, Kinds: ownerKinds,
+			Cluster: config.Cluster, Logger: config.Logger, Kinds: ownerKinds, ListStoresBriefly: config.Stores.ListStores,
 			Services: []func(context.Context, *owner.Term){runcopies.RepairRuns, runcopies.DeleteObsoleteRuns},
 		}, session.GetLease())
 	})

@@ -42,6 +42,9 @@ type Position struct {
 	Offset     uint64
 }
 
+// FormatFileName returns the name under which clients know a file.
+func FormatFileName(fileIndex uint32) string { return fmt.Sprintf("binlog.%06d", fileIndex) }
+
 // Status describes a log that is enabled.
 type Status struct {
 	Settings *pb.BinlogSettings

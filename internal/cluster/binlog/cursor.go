@@ -9,13 +9,14 @@ import (
 
 	"github.com/klauspost/compress/zstd"
 
+	"rangefill/internal/cluster/mysqlevent"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
 
 const (
 	// fileHeaderBytes precede the first transaction of each file, and are not stored.
-	fileHeaderBytes = 197
+	fileHeaderBytes = uint64(mysqlevent.FileHeaderBytes)
 	// eventSizeOffset is that of the length of an event, in its header.
 	eventSizeOffset = 9
 	// settingsInterval separates the checks that a cursor's log has not ended.

@@ -13,8 +13,8 @@ import (
 
 	"github.com/dustin/go-humanize"
 
+	"rangefill/internal/cluster/mysqlevent"
 	"rangefill/internal/encoding/keys"
-	"rangefill/internal/encoding/mysqlevent"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -75,7 +75,7 @@ func (tables *tableSet) makeRowChange(version *pb.RowVersion) (_ mysqlevent.RowC
 	table := tables.byKeyspace[keys.GetKeyspaceID(version.Key)]
 	if table.events == nil {
 		if table.events, err = mysqlevent.NewTable(table.definition); err != nil {
-			return mysqlevent.RowChange{}, fmt.Errorf("encode the rows of %s.%s: %w", table.definition.Database, table.definition.Name, err)
+			return mysqlevent.RowChange{}, makeFailure("encode the rows of %s.%s: %v", table.definition.Database, table.definition.Name, err)
 		}
 	}
 	return mysqlevent.RowChange{Table: table.events, Key: version.Key, Before: version.Before, After: version.After}, nil
@@ -90,7 +90,7 @@ func (job *recorder) appendCommits(ctx context.Context, endTimestamp uint64) err
 	if endTimestamp <= job.resolvedTimestamp {
 		return nil
 	}
-	stores, err := job.driver.Cluster.ListStores(ctx)
+	stores, err := job.driver.ListStoresBriefly(ctx)
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,8 @@ func (job *recorder) appendCommits(ctx context.Context, endTimestamp uint64) err
 func (job *recorder) appendTransaction(ctx context.Context, transaction *sortedTransaction) error {
 	return job.writer.AppendTransaction(ctx, transaction.commitTimestamp, func(number uint64, output io.Writer) error {
 		var rowError error
-		err := job.tables.encoder.WriteTransaction(output, job.makeHeader(number, transaction.commitTimestamp), func(yield func(mysqlevent.RowChange) bool) {
+		checked := &checkedWriter{Writer: output}
+		err := job.tables.encoder.WriteTransaction(checked, job.makeHeader(number, transaction.commitTimestamp), func(yield func(mysqlevent.RowChange) bool) {
 			readError := transaction.visitVersions(func(version *pb.RowVersion) bool {
 				change, err := job.tables.makeRowChange(version)
 				rowError = cmp.Or(rowError, err)
@@ -120,17 +121,37 @@ func (job *recorder) appendTransaction(ctx context.Context, transaction *sortedT
 			})
 			rowError = cmp.Or(rowError, readError)
 		})
-		return cmp.Or(rowError, err)
+		if err != nil {
+			// No later attempt could encode the row either.
+			err = makeFailure("%v", err)
+		}
+		return cmp.Or(rowError, checked.err, err)
 	})
+}
+
+// checkedWriter keeps the error of its last write.
+type checkedWriter struct {
+	io.Writer
+	err error
+}
+
+func (checked *checkedWriter) Write(data []byte) (length int, _ error) {
+	length, checked.err = checked.Writer.Write(data)
+	return length, checked.err
 }
 
 // appendSchemaChange appends the statements of change, and then the rows that it has brought.
 func (job *recorder) appendSchemaChange(ctx context.Context, change *pb.SchemaChange, timestamp uint64) error {
 	change = job.tables.filter.selectChange(change)
 	job.tables.applyChange(change)
-	for _, statement := range mysqlevent.ListStatements(change) {
+	statements, err := mysqlevent.ListStatements(change)
+	if err != nil {
+		job.writer.AppendGap(timestamp, "a schema change has no form for MySQL: "+err.Error())
+		return nil
+	}
+	for _, statement := range statements {
 		if err := job.writer.AppendTransaction(ctx, timestamp, func(number uint64, output io.Writer) error {
-			_, err := output.Write(job.tables.encoder.AppendStatement(nil, job.makeHeader(number, timestamp), statement))
+			_, err := output.Write(mysqlevent.AppendStatement(nil, job.makeHeader(number, timestamp), statement))
 			return err
 		}); err != nil {
 			return err

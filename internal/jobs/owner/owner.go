@@ -49,6 +49,8 @@ type Config struct {
 	Cluster  Cluster
 	Logger   *slog.Logger
 	Kinds    map[pb.JobKind]Kind
+	// ListStoresBriefly is a cached metaclient.Client.ListStoresBriefly, for a kind that needs the stores all the time.
+	ListStoresBriefly func(ctx context.Context) ([]*pb.StoreStatus, error)
 	// Services run for the duration of each term.
 	Services []func(ctx context.Context, term *Term)
 }

@@ -11,8 +11,8 @@ import (
 
 	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/gc"
+	"rangefill/internal/cluster/mysqlevent"
 	"rangefill/internal/encoding/keys"
-	"rangefill/internal/encoding/mysqlevent"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
 )
@@ -121,8 +121,8 @@ func (client *Client) addBinlogPositions(ctx context.Context, status *BinlogStat
 	log, err := binlog.NewReader(client.getKV(), client.Meta.KV).GetStatus(headContext)
 	if err == nil {
 		sourceUUID := [16]byte(log.Settings.SourceUuid)
-		status.ExecutedGTIDs, status.PurgedGTIDs = mysqlevent.FormatGTIDSet(sourceUUID, log.End.NextNumber-1), mysqlevent.FormatGTIDSet(sourceUUID, log.Start.NextNumber-1)
-		status.FirstFile, status.File, status.Position = mysqlevent.FormatFileName(log.Start.FileIndex), mysqlevent.FormatFileName(log.End.FileIndex), log.End.Offset
+		status.ExecutedGTIDs, status.PurgedGTIDs = mysqlevent.MakeGTIDSet(sourceUUID, log.End.NextNumber-1).String(), mysqlevent.MakeGTIDSet(sourceUUID, log.Start.NextNumber-1).String()
+		status.FirstFile, status.File, status.Position = binlog.FormatFileName(log.Start.FileIndex), binlog.FormatFileName(log.End.FileIndex), log.End.Offset
 		return log.ResolvedTimestamp, nil
 	}
 	status.Problem = queue.JoinWaitReasons(status.Problem, "the log cannot be read: "+err.Error())

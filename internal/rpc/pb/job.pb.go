@@ -34,6 +34,7 @@ const (
 	JobKind_JOB_KIND_RESTORE      JobKind = 61
 	// Builds the indexes of one table for a restore.
 	JobKind_JOB_KIND_RESTORE_INDEXES JobKind = 62
+	JobKind_JOB_KIND_BINLOG          JobKind = 80
 )
 
 // Enum value maps for JobKind.
@@ -47,6 +48,7 @@ var (
 		60: "JOB_KIND_BACKUP",
 		61: "JOB_KIND_RESTORE",
 		62: "JOB_KIND_RESTORE_INDEXES",
+		80: "JOB_KIND_BINLOG",
 	}
 	JobKind_value = map[string]int32{
 		"JOB_KIND_INDEX_BUILD":     0,
@@ -57,6 +59,7 @@ var (
 		"JOB_KIND_BACKUP":          60,
 		"JOB_KIND_RESTORE":         61,
 		"JOB_KIND_RESTORE_INDEXES": 62,
+		"JOB_KIND_BINLOG":          80,
 	}
 )
 
@@ -173,6 +176,10 @@ const (
 	JobStep_JOB_STEP_RESTORE_INDEXES JobStep = 60
 	// A restore adds its tables and accounts to the catalog.
 	JobStep_JOB_STEP_PUBLISH_TABLES JobStep = 61
+	// The binlog's job has protected the history, and creates the log.
+	JobStep_JOB_STEP_CREATE_LOG JobStep = 80
+	// It records commits until the binlog is disabled.
+	JobStep_JOB_STEP_RECORD JobStep = 81
 )
 
 // Enum value maps for JobStep.
@@ -191,6 +198,8 @@ var (
 		21: "JOB_STEP_COUNT",
 		60: "JOB_STEP_RESTORE_INDEXES",
 		61: "JOB_STEP_PUBLISH_TABLES",
+		80: "JOB_STEP_CREATE_LOG",
+		81: "JOB_STEP_RECORD",
 	}
 	JobStep_value = map[string]int32{
 		"JOB_STEP_PLAN":               0,
@@ -206,6 +215,8 @@ var (
 		"JOB_STEP_COUNT":              21,
 		"JOB_STEP_RESTORE_INDEXES":    60,
 		"JOB_STEP_PUBLISH_TABLES":     61,
+		"JOB_STEP_CREATE_LOG":         80,
+		"JOB_STEP_RECORD":             81,
 	}
 )
 
@@ -262,6 +273,8 @@ const (
 	FailureKind_FAILURE_KIND_INVALID_INPUT FailureKind = 20
 	// A backup cannot write its files or has lost its snapshot, or a restore cannot use its files or names.
 	FailureKind_FAILURE_KIND_BACKUP FailureKind = 60
+	// The binlog cannot continue without omitting a change.
+	FailureKind_FAILURE_KIND_BINLOG FailureKind = 80
 	// The definitions of a child table and its parent would not match.
 	FailureKind_FAILURE_KIND_FOREIGN_KEY FailureKind = 40
 )
@@ -284,6 +297,7 @@ var (
 		12: "FAILURE_KIND_OUTDATED_DEFINITION",
 		20: "FAILURE_KIND_INVALID_INPUT",
 		60: "FAILURE_KIND_BACKUP",
+		80: "FAILURE_KIND_BINLOG",
 		40: "FAILURE_KIND_FOREIGN_KEY",
 	}
 	FailureKind_value = map[string]int32{
@@ -302,6 +316,7 @@ var (
 		"FAILURE_KIND_OUTDATED_DEFINITION": 12,
 		"FAILURE_KIND_INVALID_INPUT":       20,
 		"FAILURE_KIND_BACKUP":              60,
+		"FAILURE_KIND_BINLOG":              80,
 		"FAILURE_KIND_FOREIGN_KEY":         40,
 	}
 )
@@ -1887,7 +1902,7 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\xd0\x01\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\xe5\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
 	"\x13JOB_KIND_INDEX_DROP\x10\x01\x12\x19\n" +
@@ -1897,14 +1912,15 @@ const file_job_proto_rawDesc = "" +
 	"\x12\x13\n" +
 	"\x0fJOB_KIND_BACKUP\x10<\x12\x14\n" +
 	"\x10JOB_KIND_RESTORE\x10=\x12\x1c\n" +
-	"\x18JOB_KIND_RESTORE_INDEXES\x10>*\x9d\x01\n" +
+	"\x18JOB_KIND_RESTORE_INDEXES\x10>\x12\x13\n" +
+	"\x0fJOB_KIND_BINLOG\x10P*\x9d\x01\n" +
 	"\bJobState\x12\x14\n" +
 	"\x10JOB_STATE_QUEUED\x10\x00\x12\x15\n" +
 	"\x11JOB_STATE_RUNNING\x10\x01\x12\x14\n" +
 	"\x10JOB_STATE_PAUSED\x10\x02\x12\x1a\n" +
 	"\x16JOB_STATE_ROLLING_BACK\x10\x03\x12\x19\n" +
 	"\x15JOB_STATE_ROLLED_BACK\x10\x04\x12\x17\n" +
-	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xc8\x02\n" +
+	"\x13JOB_STATE_SUCCEEDED\x10\x05*\xf6\x02\n" +
 	"\aJobStep\x12\x11\n" +
 	"\rJOB_STEP_PLAN\x10\x00\x12\x1f\n" +
 	"\x1bJOB_STEP_PUBLISH_WRITE_ONLY\x10\x01\x12\x1c\n" +
@@ -1918,7 +1934,9 @@ const file_job_proto_rawDesc = "" +
 	"\x0fJOB_STEP_SURVEY\x10\x14\x12\x12\n" +
 	"\x0eJOB_STEP_COUNT\x10\x15\x12\x1c\n" +
 	"\x18JOB_STEP_RESTORE_INDEXES\x10<\x12\x1b\n" +
-	"\x17JOB_STEP_PUBLISH_TABLES\x10=*\x8d\x04\n" +
+	"\x17JOB_STEP_PUBLISH_TABLES\x10=\x12\x17\n" +
+	"\x13JOB_STEP_CREATE_LOG\x10P\x12\x13\n" +
+	"\x0fJOB_STEP_RECORD\x10Q*\xa6\x04\n" +
 	"\vFailureKind\x12\x19\n" +
 	"\x15FAILURE_KIND_INTERNAL\x10\x00\x12\x1a\n" +
 	"\x16FAILURE_KIND_CANCELLED\x10\x01\x12\x1e\n" +
@@ -1935,7 +1953,8 @@ const file_job_proto_rawDesc = "" +
 	"\x18FAILURE_KIND_INVALID_ROW\x10\v\x12$\n" +
 	" FAILURE_KIND_OUTDATED_DEFINITION\x10\f\x12\x1e\n" +
 	"\x1aFAILURE_KIND_INVALID_INPUT\x10\x14\x12\x17\n" +
-	"\x13FAILURE_KIND_BACKUP\x10<\x12\x1c\n" +
+	"\x13FAILURE_KIND_BACKUP\x10<\x12\x17\n" +
+	"\x13FAILURE_KIND_BINLOG\x10P\x12\x1c\n" +
 	"\x18FAILURE_KIND_FOREIGN_KEY\x10(*\xd2\x01\n" +
 	"\vSubtaskKind\x12\x15\n" +
 	"\x11SUBTASK_KIND_SCAN\x10\x00\x12\x18\n" +
