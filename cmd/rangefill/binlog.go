@@ -67,6 +67,7 @@ If the binlog has failed, it starts a new one, whose consumers need a new dump.`
 func newBinlogStatusCommand() *cobra.Command {
 	return addJSONFlag(makeClientCommand(&cobra.Command{
 		Use: "status", Short: "Show the binlog's state, lag and positions; exit with 1 if it has failed",
+		Example: "  rangefill binlog status --dir /tmp/shop --json",
 	}, printBinlogStatus))
 }
 
@@ -99,6 +100,7 @@ func printBinlogStatus(command *cobra.Command, client *admin.Client, _ []string)
 func newBinlogDisableCommand() *cobra.Command {
 	return makeClientCommand(&cobra.Command{
 		Use: "disable", Short: "Stop the binlog and delete it; its consumers then get an error",
+		Example: "  rangefill binlog disable --dir /tmp/shop",
 	}, func(command *cobra.Command, client *admin.Client, _ []string) error {
 		wasEnabled, err := newBinlogController(client).Disable(command.Context())
 		if err != nil {

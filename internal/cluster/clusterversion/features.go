@@ -130,5 +130,6 @@ var BlankImportRows = Feature{Name: "--blank-rows keep", MinVersion: 7}
 
 // ImportedBitBytes is csvinput.BitValuesBytes. An earlier worker would read the byte of a digit as that number.
 var ImportedBitBytes = Feature{Name: "--bit-values bytes", MinVersion: 8}
+
 // Binlog is pb.JobKind_JOB_KIND_BINLOG, with the reads of versions and the records of schema changes that it needs.
 var Binlog = Feature{Name: "the binlog", MinVersion: 8}
