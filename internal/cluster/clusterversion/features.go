@@ -59,8 +59,8 @@ var DeferredIngestSubtasks = Feature{Name: "a scan that precedes the ingest subt
 // CoarseRuns covers the partitions_per_slice of pb.JobPlan and pb.RunPart.
 var CoarseRuns = Feature{Name: "a run with coarse slices", MinVersion: 6}
 
-// KeyFilters is segment.Writer.AllowsKeyFilter.
-var KeyFilters = Feature{Name: "a segment file with a key filter", MinVersion: 6}
+// GroupFields is the opposite of segment.Writer.OmitsGroupFields.
+var GroupFields = Feature{Name: "a segment file whose long columns can be scanned one by one", MinVersion: 8}
 
 // UploadConnections is rpc.UploadProtocol.
 var UploadConnections = Feature{Name: "an upload connection", MinVersion: 6}

@@ -172,10 +172,18 @@ func MakeNullColumn(rowCount int) Column {
 	for range rowCount {
 		values.Append(nil)
 	}
+	_, column := AppendColumnPayload(nil, &values)
+	return column
+}
+
+// AppendColumnPayload encodes a field's values at the end of buffer, which the column aliases.
+func AppendColumnPayload(buffer []byte, values *Vector) ([]byte, Column) {
 	codec := codecPool.Get().(*columnCodec)
 	defer codecPool.Put(codec)
-	payload := codec.encodeColumn(nil, &values)
-	return Column{computeChecksum(rowCount, payload), payload}
+	codec.frame.allowsGaps = false
+	extended := codec.encodeColumn(buffer, values)
+	payload := extended[len(buffer):]
+	return extended, Column{computeChecksum(values.Len(), payload), payload}
 }
 
 // Decode replaces the contents of rows with the block's. The result does not alias data.

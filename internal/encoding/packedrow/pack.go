@@ -13,6 +13,7 @@ package packedrow
 import (
 	"encoding/binary"
 	"errors"
+	"fmt"
 )
 
 // Kind tells how a version relates to the older ones.
@@ -150,4 +151,20 @@ func (parsed *entry) parse(data []byte) (remaining []byte, isValid bool) {
 
 func (parsed *entry) isValue() bool {
 	return parsed.code == codeNull || parsed.code == codeUnsigned || parsed.code == codeFirstLength
+}
+
+// UnpackOnlyField returns the field of a group that holds at most one. It aliases group, unless it is a number.
+func UnpackOnlyField(group []byte) ([]byte, error) {
+	if len(group) == 0 {
+		return nil, nil
+	}
+	var parsed entry
+	switch remaining, isValid := parsed.parse(group); {
+	case !isValid || len(remaining) > 0 || !parsed.isValue():
+		return nil, fmt.Errorf("%w: the group %.8x does not hold exactly one field", ErrCorrupt, group)
+	case parsed.code == codeUnsigned:
+		return binary.BigEndian.AppendUint64(nil, parsed.number), nil
+	default:
+		return parsed.bytes, nil
+	}
 }

@@ -75,6 +75,8 @@ type blockLoader struct {
 	// index is the block in layout, or -1.
 	index                int
 	layout, regionLayout block.Layout
+	// groupValues holds one block of a group.
+	groupValues block.Vector
 }
 
 func (loader *blockLoader) reset(reader *Reader) {

@@ -21,9 +21,9 @@ type Cursor struct {
 	span                       *pb.Span
 	pendingBlocks, pendingRows interval
 
-	encoded       []byte
-	projected     block.Layout
-	projectedRows block.Rows
+	encoded, groupPayloads []byte
+	projected              block.Layout
+	projectedRows          block.Rows
 }
 
 var cursorPool = sync.Pool{New: func() any { return new(Cursor) }}
@@ -65,15 +65,18 @@ func (cursor *Cursor) decodeColumn(column int) (*block.Vector, error) {
 	if column < len(cursor.columns) && cursor.columns[column].Len() > 0 {
 		return &cursor.columns[column], nil
 	}
-	if err := cursor.blocks.loadColumn(column); err != nil {
+	var err error
+	if cursor.blocks.reader.isGroupColumn(column) {
+		err = cursor.blocks.decodeGroupColumn(&cursor.columns[column], column)
+	} else if err = cursor.blocks.loadColumn(column); err != nil {
 		return nil, err
+	} else {
+		err = cursor.blocks.layout.DecodeColumn(&cursor.columns[column], column)
 	}
-	vector := &cursor.columns[column]
-	err := cursor.blocks.layout.DecodeColumn(vector, column)
 	if err != nil {
-		vector.Reset()
+		cursor.columns[column].Reset()
 	}
-	return vector, err
+	return &cursor.columns[column], err
 }
 
 // ReadKeys returns the keys of a block. They are valid until the cursor moves to another.
@@ -132,8 +135,8 @@ func (cursor *Cursor) MergeKey(row *packedrow.Row, key []byte) error {
 		}
 	}
 	// Most keys that are sought in a patch file are absent, or have no long field.
-	if reader.columnTable != nil && !row.HasProjection() && len(reader.regions) > 1 && index != cursor.blocks.index {
-		reader.prefetchRegions(index, index+1, 1)
+	if reader.columnTable != nil && !row.HasProjection() && !cursor.blocks.isCacheOnly && index != cursor.blocks.index {
+		reader.prefetchRowBlock(index, 1)
 	}
 	blockKeys, err := cursor.ReadKeys(index)
 	if err != nil {
@@ -159,7 +162,7 @@ func (cursor *Cursor) MergeRow(row *packedrow.Row) error {
 	for column := 1; column < len(cursor.columns); column++ {
 		field := column - 1
 		if reader.isColumnTable {
-			field = reader.copiedFields[field]
+			field = reader.columnFields[field]
 		}
 		if row.IsMissing(field) {
 			values, err := cursor.decodeColumn(column)
@@ -198,7 +201,7 @@ func (cursor *Cursor) ReadGroup(group int) ([]byte, error) {
 }
 
 // ReadProjectedBlocks calls visit with the keys and the given fields of each of the blocks [first, end).
-// The bytes are valid during the call. It decodes nothing unless the table is packed.
+// The bytes are valid during the call. It decodes only packed rows and groups.
 func (cursor *Cursor) ReadProjectedBlocks(first, end int, fieldIndexes []uint32, visit func(index int, encoded []byte) error) error {
 	projectBlock := func() error { return cursor.copyColumns(fieldIndexes) }
 	if cursor.blocks.reader.isPacked {
@@ -224,6 +227,7 @@ func (cursor *Cursor) ReadProjectedBlocks(first, end int, fieldIndexes []uint32,
 func (cursor *Cursor) copyColumns(fieldIndexes []uint32) error {
 	layout, projected := &cursor.blocks.layout, &cursor.projected
 	projected.RowCount, projected.Columns = layout.RowCount, projected.Columns[:0]
+	cursor.groupPayloads = cursor.groupPayloads[:0]
 	for position := range 1 + len(fieldIndexes) {
 		column := 0
 		if position > 0 {
@@ -232,6 +236,16 @@ func (cursor *Cursor) copyColumns(fieldIndexes []uint32) error {
 		if column >= len(layout.Columns) {
 			// The block is older than the field.
 			projected.Columns = append(projected.Columns, block.MakeNullColumn(layout.RowCount))
+			continue
+		}
+		if cursor.blocks.reader.isGroupColumn(column) {
+			values, err := cursor.decodeColumn(column)
+			if err != nil {
+				return err
+			}
+			var encoded block.Column
+			cursor.groupPayloads, encoded = block.AppendColumnPayload(cursor.groupPayloads, values)
+			projected.Columns = append(projected.Columns, encoded)
 			continue
 		}
 		err := cursor.blocks.loadColumn(column)

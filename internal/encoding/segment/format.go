@@ -5,11 +5,12 @@
 // of other columns skips them.
 //
 //	narrow file: row table of (key, field, ...), in one region
-//	wide file:   row table of (key, head, [long fields]) in small blocks, for reads of whole rows
-//	             column table of (key, [field], ...), a copy of the narrowest fields, for scans
-//	patch file:  row table of (key, head, [long fields])
+//	wide file:   row table of (key, head, [group], ...) in small blocks, for reads of whole rows
+//	             column table of (key, [field], ...), a copy of all but the widest fields, for scans
+//	patch file:  row table of (key, head, [group])
 //
-// Brackets mark a separate region. Heads and long fields are packed rows (package packedrow). The
+// Brackets mark a separate region. Heads and groups are packed rows (package packedrow). A group
+// that holds one field is also a column of the column table (group_columns.go). The
 // regions are followed by an optional key filter (key_filter.go), the trailer, its length and formatMagic.
 //
 // Invariants:
@@ -34,7 +35,7 @@ const (
 	formatMagic = 0x52465303
 	footerBytes = 8
 	// tailReadBytes covers the trailer of most files, so that Open reads once.
-	tailReadBytes = 8 << 10
+	tailReadBytes = 16 << 10
 	// maxNarrowBytes is the mean size up to which a row is narrow, and a field of a wide row is short.
 	maxNarrowBytes = 128
 )
@@ -46,9 +47,14 @@ const (
 	// propertiesPart is present if the rows are packed: varint(RowCountChange) and, for each field of a wide
 	// file, uvarint(2 * its mean size, plus 1 if the column table has it).
 	propertiesPart
-	// keyFilterPart is the filter's bucket count. Without a filter, the tuple ends before it.
+	// keyFilterPart is the filter's bucket count. From here on, the tuple ends after the last part that is present.
 	keyFilterPart
+	// groupFieldsPart holds, as 32 bits for each group of a wide file, the index of its only field.
+	groupFieldsPart
+	trailerPartCount
 )
+
+type trailerParts [trailerPartCount][]byte
 
 // The fields of a table's index, which is a block whose keys are the blocks' first keys.
 const (
@@ -69,13 +75,15 @@ func Checksum(data []byte) uint32 {
 // IsWide reports whether rows of this mean size are stored in a wide file.
 func IsWide(rowCount, sizeBytes uint64) bool { return sizeBytes > maxNarrowBytes*rowCount }
 
-func appendTrailer(file []byte, parts [keyFilterPart + 1][]byte) []byte {
+func appendTrailer(file []byte, parts trailerParts) []byte {
 	start := len(file)
 	file = append(file, make([]byte, crc32.Size)...)
-	for index, part := range parts {
-		if index < keyFilterPart || part != nil {
-			file = keys.AppendField(file, part)
-		}
+	count := len(parts)
+	for count > keyFilterPart && parts[count-1] == nil {
+		count--
+	}
+	for _, part := range parts[:count] {
+		file = keys.AppendField(file, part)
 	}
 	binary.BigEndian.PutUint32(file[start:], Checksum(file[start+crc32.Size:]))
 	return binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(file, uint32(len(file)-start)), formatMagic)
@@ -115,11 +123,12 @@ func (reader *Reader) loadTrailer(trailer []byte, dataBytes uint32) (isValid boo
 	if len(trailer) < crc32.Size || binary.BigEndian.Uint32(trailer) != Checksum(trailer[crc32.Size:]) {
 		return false
 	}
-	parts, err := keys.SplitTuple(nil, trailer[crc32.Size:])
-	if err != nil || len(parts) < keyFilterPart || len(parts) > keyFilterPart+1 {
+	var parts trailerParts
+	presentParts, err := keys.SplitTuple(nil, trailer[crc32.Size:])
+	if err != nil || len(presentParts) < keyFilterPart || len(presentParts) > len(parts) {
 		return false
 	}
-	if len(parts) > keyFilterPart {
+	if copy(parts[:], presentParts); parts[keyFilterPart] != nil {
 		if reader.keyFilter, isValid = parseKeyFilter(parts[keyFilterPart], dataBytes); !isValid {
 			return false
 		}
@@ -142,9 +151,9 @@ func (reader *Reader) loadTrailer(trailer []byte, dataBytes uint32) (isValid boo
 	}
 	reader.isPacked, reader.RowCountChange = true, rowCountChange
 	if parts[columnIndexPart] != nil {
-		reader.columnTable = &Reader{file: reader.file, keyFilter: reader.keyFilter, isColumnTable: true, copiedFields: copiedFields}
+		reader.columnTable = &Reader{file: reader.file, keyFilter: reader.keyFilter, isColumnTable: true, columnFields: copiedFields}
 		end, isValid = reader.columnTable.loadIndex(parts[columnIndexPart], end)
-		isValid = isValid && len(reader.columnTable.regions) == 1+len(copiedFields)
+		isValid = isValid && len(reader.columnTable.regions) == 1+len(copiedFields) && reader.addGroupColumns(parts[groupFieldsPart])
 	}
 	return isValid && length > 0 && end == dataBytes
 }

@@ -50,7 +50,7 @@ func computeBucketChecksum(bucket []byte, index int64) uint32 {
 func (writer *Writer) appendKeyFilter(file []byte) (_, part []byte) {
 	columnBytes := writer.table.columnBytes
 	// An index entry has no fields, and is never checked for a duplicate in this way.
-	if !writer.AllowsKeyFilter || len(columnBytes) < 2 || columnBytes[0] < minFilteredKeyBytes*writer.rowCount || writer.rowCount < keysPerBucket {
+	if len(columnBytes) < 2 || columnBytes[0] < minFilteredKeyBytes*writer.rowCount || writer.rowCount < keysPerBucket {
 		return file, nil
 	}
 	bucketCount := int64(writer.rowCount-1)/keysPerBucket + 1

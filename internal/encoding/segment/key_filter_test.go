@@ -21,7 +21,8 @@ func makeRandomKeys(seed uint64, count int) (sortedKeys [][]byte) {
 	return sortedKeys
 }
 
-func writeKeys(t *testing.T, writer *Writer, sortedKeys [][]byte, fieldBytes int) []byte {
+func writeKeys(t *testing.T, sortedKeys [][]byte, fieldBytes int) []byte {
+	var writer Writer
 	random, field := rand.NewChaCha8([32]byte{}), make([]byte, fieldBytes)
 	for _, key := range sortedKeys {
 		_, _ = random.Read(field)
@@ -62,7 +63,7 @@ func TestKeyFilterFindsAllKeysAndSparesReadsOfAbsentOnes(t *testing.T) {
 	const keyCount = 3000
 	for _, fieldBytes := range []int{8, 200} {
 		presentKeys := makeRandomKeys(1, keyCount)
-		file := &uncachedFile{data: writeKeys(t, &Writer{AllowsKeyFilter: true}, presentKeys, fieldBytes)}
+		file := &uncachedFile{data: writeKeys(t, presentKeys, fieldBytes)}
 		reader, err := Open(file, int64(len(file.data)))
 		require.NoError(t, err)
 		require.NoError(t, reader.VerifyChecksums())
@@ -86,7 +87,7 @@ func TestDamagedKeyFilterHidesNoKey(t *testing.T) {
 		"zeroed bucket":  func(filter []byte) { clear(filter[:bucketBytes]) },
 		"another bucket": func(filter []byte) { copy(filter[:bucketBytes], filter[bucketBytes:]) },
 	} {
-		data := writeKeys(t, &Writer{AllowsKeyFilter: true}, presentKeys, 8)
+		data := writeKeys(t, presentKeys, 8)
 		reader, err := Open(bytes.NewReader(data), int64(len(data)))
 		require.NoError(t, err)
 		damageFilter(data[reader.keyFilter.offset:])
@@ -104,7 +105,10 @@ func TestDenseKeysGetNoFilter(t *testing.T) {
 	for row := range 1000 {
 		denseKeys = append(denseKeys, makeKey(3*row))
 	}
-	require.Equal(t, writeKeys(t, new(Writer), denseKeys, 8), writeKeys(t, &Writer{AllowsKeyFilter: true}, denseKeys, 8))
+	data := writeKeys(t, denseKeys, 8)
+	reader, err := Open(bytes.NewReader(data), int64(len(data)))
+	require.NoError(t, err)
+	require.Zero(t, reader.keyFilter.bucketCount)
 }
 
 // Stored filters depend on these values.

@@ -29,7 +29,14 @@ func (reader *Reader) PrefetchFields(first, end int, fieldIndexes []uint32) {
 // PrefetchRow starts the reads of all fields of key in the row table of a wide file.
 func (reader *Reader) PrefetchRow(key []byte) {
 	if index, isFound := reader.FindBlock(key); isFound && reader.columnTable != nil {
-		reader.prefetchRegions(index, index+1, 0, len(reader.regions)-1)
+		reader.prefetchRowBlock(index, 0)
+	}
+}
+
+// prefetchRowBlock starts the reads of a block of the row table, from firstRegion on.
+func (reader *Reader) prefetchRowBlock(index, firstRegion int) {
+	for regionIndex := firstRegion; regionIndex < len(reader.regions); regionIndex++ {
+		reader.prefetchRegions(index, index+1, regionIndex)
 	}
 }
 
@@ -41,7 +48,8 @@ func (reader *Reader) prefetchRegions(first, end int, regionIndexes ...int) {
 		startOffset, endOffset := int64(offsets[first]), int64(offsets[end])
 		for regionIndexes = regionIndexes[1:]; len(regionIndexes) > 0; regionIndexes = regionIndexes[1:] {
 			offsets = reader.regions[regionIndexes[0]].offsets
-			if int64(offsets[first]) > endOffset+maxGapBytes || int64(offsets[end])-startOffset > maxScanReadBytes {
+			// The groups of a column table precede its other regions.
+			if int64(offsets[first]) < startOffset || int64(offsets[first]) > endOffset+maxGapBytes || int64(offsets[end])-startOffset > maxScanReadBytes {
 				break
 			}
 			endOffset = int64(offsets[end])

@@ -45,8 +45,10 @@ type Reader struct {
 	isVersion2, isPacked, isColumnTable bool
 	// columnTable is set in the row table of a wide file.
 	columnTable *Reader
-	// copiedFields lists the fields of a column table, ascending.
-	copiedFields []int
+	// columnFields lists the fields of a column table. Its last groupCount ones are the groups of rowTable.
+	columnFields []int
+	groupCount   int
+	rowTable     *Reader
 	// maxBlockBytes is 0 until HasBlockAbove has computed it.
 	maxBlockBytes atomic.Int64
 }
@@ -66,7 +68,7 @@ func (reader *Reader) findColumn(field uint32) int {
 	if !reader.isColumnTable {
 		return int(field) + 1
 	}
-	if position, isFound := slices.BinarySearch(reader.copiedFields, int(field)); isFound {
+	if position := slices.Index(reader.columnFields, int(field)); position >= 0 {
 		return position + 1
 	}
 	return -1
@@ -161,7 +163,7 @@ func (reader *Reader) VerifyChecksums() error {
 	blocks.setPattern(interval{0, reader.GetBlockCount()}, BulkScan)
 	for index := range reader.GetBlockCount() {
 		err := blocks.loadBlock(index)
-		for column := 0; err == nil && column < len(blocks.layout.Columns); column++ {
+		for column := 0; err == nil && column < len(blocks.layout.Columns)-reader.groupCount; column++ {
 			if err = blocks.loadColumn(column); err == nil {
 				err = blocks.layout.VerifyColumn(column)
 			}

@@ -99,7 +99,8 @@ func TestEveryLayoutReturnsItsRows(t *testing.T) {
 		"empty":                 {0, []int{0}, ""},
 		"narrow":                {1500, []int{3}, ""},
 		"wide":                  {1500, []int{2000}, ""},
-		"wide with two regions": {1500, []int{500, 0, 100, 100}, ""},
+		"wide with one group":   {1500, []int{500, 0, 100, 400}, ""},
+		"wide with four groups": {1500, []int{300, 301, 302, 303, 304}, ""},
 		"rows above a block":    {5, []int{100_000}, ""},
 		"narrow of version 2":   {600, []int{3}, "narrow"},
 		"wide of version 2":     {600, []int{130}, "wide"},
@@ -122,7 +123,7 @@ func TestEveryLayoutReturnsItsRows(t *testing.T) {
 				require.NoError(t, err)
 				require.Equal(t, expected, actual)
 			}
-			scanned, err := scanFields(reader, []uint32{0, 1, 2, 3, 4, 5}[:2+len(test.paddingSizes)]...)
+			scanned, err := scanFields(reader, []uint32{0, 1, 2, 3, 4, 5, 6}[:2+len(test.paddingSizes)]...)
 			require.NoError(t, err)
 			require.Equal(t, tuples, scanned)
 		})
@@ -130,33 +131,36 @@ func TestEveryLayoutReturnsItsRows(t *testing.T) {
 }
 
 func TestWideFileBoundsTheReadsOfScansAndRows(t *testing.T) {
-	const rowCount = 2000
+	const rowCount, maxKeyBytesPerRow = 2000, 2
 	for name, test := range map[string]struct {
 		paddingSizes                    []int
-		fieldIndex                      uint32
-		maxBytesPerRow, maxRowReadCount int
+		maxSizePercent, maxRowReadCount int
 	}{
-		"number beside a long field":    {[]int{3000}, 2, 2, 1},
-		"number beside short fields":    {slices.Repeat([]int{55}, 60), 2, 2, 1},
-		"copied text":                   {[]int{3000, 20, 100}, 3, 22, 1},
-		"short text that is not copied": {[]int{1000, 100, 101}, 4, 230, 2},
+		"one long field":        {[]int{3000, 20, 100}, 106, 1},
+		"two long fields":       {[]int{1500, 1500, 20}, 103, 2},
+		"several long fields":   {[]int{160, 1020, 300, 480, 640, 95, 95, 60, 60, 60}, 120, 4},
+		"long and short fields": {append(slices.Repeat([]int{40}, 20), 400), 170, 2},
+		"only short fields":     {slices.Repeat([]int{55}, 60), 203, 1},
 	} {
 		t.Run(name, func(t *testing.T) {
 			file, tuples := writeFile(t, rowCount, test.paddingSizes...)
-			require.Less(t, len(file), rowCount*len(tuples[0])*112/100)
+			require.Less(t, len(file), rowCount*len(tuples[0])*test.maxSizePercent/100)
 			counter := &countingReader{ReaderAt: bytes.NewReader(file)}
 			reader, err := Open(counter, int64(len(file)))
 			require.NoError(t, err)
 			require.Equal(t, 1, counter.readCount)
 
-			counter.byteCount = 0
-			scanned, err := scanFields(reader, test.fieldIndex)
-			require.NoError(t, err)
-			for row, tuple := range tuples {
-				fields, _ := keys.SplitTuple(nil, tuple)
-				require.Equal(t, keys.AppendField(nil, fields[test.fieldIndex]), scanned[row])
+			for fieldIndex := range uint32(len(test.paddingSizes) + 2) {
+				counter.byteCount = 0
+				scanned, err := scanFields(reader, fieldIndex)
+				require.NoError(t, err)
+				var fields [][]byte
+				for row, tuple := range tuples {
+					fields, _ = keys.SplitTuple(fields[:0], tuple)
+					require.True(t, bytes.Equal(keys.AppendField(nil, fields[fieldIndex]), scanned[row]), "field_index=%d row=%d", fieldIndex, row)
+				}
+				require.LessOrEqual(t, counter.byteCount, rowCount*(2*len(fields[fieldIndex])+maxKeyBytesPerRow), "field_index=%d", fieldIndex)
 			}
-			require.LessOrEqual(t, counter.byteCount, rowCount*test.maxBytesPerRow)
 
 			counter.readCount, counter.byteCount = 0, 0
 			_, err = getTuple(reader, makeKey(rowCount))
@@ -164,6 +168,29 @@ func TestWideFileBoundsTheReadsOfScansAndRows(t *testing.T) {
 			require.LessOrEqual(t, counter.readCount, test.maxRowReadCount)
 			require.Less(t, counter.byteCount, 2*maxPackedBlockBytes)
 		})
+	}
+}
+
+func TestGroupColumnsKeepNullsEmptyValuesAndNumbers(t *testing.T) {
+	for _, omitsGroupFields := range []bool{false, true} {
+		writer, random := Writer{OmitsGroupFields: omitsGroupFields}, rand.NewChaCha8([32]byte{})
+		var expected [][]byte
+		for row := range 1200 {
+			fields := [][]byte{makeKey(row), make([]byte, 900), make([]byte, 3000), make([]byte, 800)}
+			for _, field := range fields[1:] {
+				_, _ = random.Read(field)
+			}
+			fields[2] = [][]byte{fields[2], nil, {}, binary.BigEndian.AppendUint64(nil, uint64(row))}[row%4]
+			require.NoError(t, writer.Add(makeKey(row), fields))
+			expected = append(expected, keys.AppendField(keys.AppendField(keys.AppendField(nil, fields[0]), fields[2]), fields[3]))
+		}
+		file := writer.Finish()
+		reader, err := Open(bytes.NewReader(file), int64(len(file)))
+		require.NoError(t, err)
+		require.Equal(t, omitsGroupFields, reader.SelectFields([]uint32{0, 2, 3}) == reader)
+		scanned, err := scanFields(reader, 0, 2, 3)
+		require.NoError(t, err)
+		require.Equal(t, expected, scanned)
 	}
 }
 
@@ -197,7 +224,7 @@ func TestWriterRejectsUnorderedKeys(t *testing.T) {
 }
 
 func TestReaderDetectsCorruptionOfAnyByte(t *testing.T) {
-	file, _ := writeFile(t, 5, 200, 50)
+	file, _ := writeFile(t, 5, 200, 50, 150)
 	for offset := range file {
 		corrupted := slices.Clone(file)
 		corrupted[offset] ^= 0x10

@@ -16,44 +16,48 @@ const (
 	// most point reads of a large store fetch too.
 	maxPackedBlockBytes = 14 << 10
 	maxColumnBlockBytes = 1 << 20
-	// The column table may take 1/copyDivisor of the fields' bytes, or minCopyBytesPerRow if that is more.
-	copyDivisor        = 10
-	minCopyBytesPerRow = 32
+	// Fields get regions of their own, each at the cost of one read per row, while the copies exceed 1/copyDivisor of the
+	// fields' bytes. A field with less than 1/uncopiedDivisor of them is never worth that read.
+	copyDivisor     = 4
+	uncopiedDivisor = 16
+	// headBytesPerField is about what a packed row adds to the encoded size of a field.
+	headBytesPerField = 2
 	// maxPatchHeadFieldBytes limits the fields in the head of a patch file, which every scan reads.
 	maxPatchHeadFieldBytes = 64
 )
 
 // wideLayout assigns the fields of a wide file to its tables.
 type wideLayout struct {
-	locations  []packedrow.Location
-	groupCount int
-	// copiedFields ascend.
-	copiedFields []int
+	locations []packedrow.Location
+	// copiedFields ascend. groupFields holds the only field of each group.
+	copiedFields, groupFields []int
 }
 
-// chooseLayout copies the narrowest fields. If that leaves a short one out, the long fields get their own
-// region: a second read for every row, but a scan of that field skips them. See journal/wide-rows.md.
+// chooseLayout lets a scan of any field read at most twice its bytes. The widest fields are stored once: each in a
+// group of its own, or the first in the head if it is half of that. All others are copied. See journal/wide-rows.md.
 func chooseLayout(fieldBytes []int, rowCount int) wideLayout {
-	layout := wideLayout{locations: slices.Repeat([]packedrow.Location{packedrow.InHead}, len(fieldBytes))}
 	order, totalBytes := make([]int, len(fieldBytes)), 0
 	for field, sizeBytes := range fieldBytes {
 		order[field] = field
 		totalBytes += sizeBytes
 	}
-	slices.SortStableFunc(order, func(left, right int) int { return cmp.Compare(fieldBytes[left], fieldBytes[right]) })
-	remainingBytes := max(totalBytes/copyDivisor, minCopyBytesPerRow*rowCount)
-	areLongFieldsSeparate := totalBytes > maxPackedBlockBytes*rowCount
-	for _, field := range order {
-		isShort := fieldBytes[field] <= maxNarrowBytes*rowCount
-		remainingBytes -= fieldBytes[field]
-		switch {
-		case isShort && remainingBytes >= 0:
-			layout.copiedFields = append(layout.copiedFields, field)
-		case isShort:
-			areLongFieldsSeparate = true
-		case areLongFieldsSeparate:
-			layout.locations[field], layout.groupCount = 0, 1
+	slices.SortStableFunc(order, func(left, right int) int { return cmp.Compare(fieldBytes[right], fieldBytes[left]) })
+	uncopiedCount, copiedBytes := 0, totalBytes
+	for _, field := range order[:min(len(order), packedrow.GroupCount)] {
+		if copiedBytes <= totalBytes/copyDivisor || fieldBytes[field] <= max(maxNarrowBytes*rowCount, totalBytes/uncopiedDivisor) {
+			break
 		}
+		uncopiedCount, copiedBytes = uncopiedCount+1, copiedBytes-fieldBytes[field]
+	}
+	layout := wideLayout{
+		locations:   slices.Repeat([]packedrow.Location{packedrow.InHead}, len(fieldBytes)),
+		groupFields: order[:uncopiedCount], copiedFields: order[uncopiedCount:],
+	}
+	if uncopiedCount > 0 && fieldBytes[order[0]] >= copiedBytes+headBytesPerField*len(fieldBytes)*rowCount {
+		layout.groupFields = layout.groupFields[1:]
+	}
+	for group, field := range layout.groupFields {
+		layout.locations[field] = packedrow.Location(group)
 	}
 	slices.Sort(layout.copiedFields)
 	return layout
@@ -64,11 +68,12 @@ func (writer *Writer) encodeWideFile() []byte {
 	source, rowTable, columnTable := &writer.table, &writer.rowTable, &writer.columnTable
 	fieldBytes, rowCount, sizeBytes := source.columnBytes[1:], writer.rowCount, writer.GetSizeBytes()
 	layout := chooseLayout(fieldBytes, rowCount)
-	rowTable.reset(layout.groupCount)
+	rowTable.reset(len(layout.groupFields))
 	columnTable.reset(len(layout.copiedFields))
 	columnTable.isColumnTable = true
-	if rowTable.firstRegion = slices.Grow(rowTable.firstRegion, sizeBytes+sizeBytes/4); layout.groupCount > 0 {
-		rowTable.otherRegions[layout.groupCount-1] = slices.Grow(rowTable.otherRegions[layout.groupCount-1], sizeBytes)
+	rowTable.firstRegion = slices.Grow(rowTable.firstRegion, sizeBytes+sizeBytes/3)
+	for group, field := range layout.groupFields {
+		rowTable.otherRegions[group] = slices.Grow(rowTable.otherRegions[group], fieldBytes[field]+fieldBytes[field]/8)
 	}
 	var rows block.Rows
 	var packer packedrow.Packer
@@ -83,27 +88,37 @@ func (writer *Writer) encodeWideFile() []byte {
 				fields[field] = rows.Fields[field].At(row)
 			}
 			packer.PackRow(packedrow.Whole, fields[:len(rows.Fields)], func(field int) packedrow.Location { return layout.locations[field] })
-			columns = append(append(columns[:0], packer.Head), packer.Groups[:layout.groupCount]...)
+			columns = append(append(columns[:0], packer.Head), packer.Groups[:len(layout.groupFields)]...)
 			rowTable.addRow(rows.Keys.At(row), columns, maxPackedBlockBytes)
 			columns = columns[:0]
 			for _, field := range layout.copiedFields {
 				columns = append(columns, fields[field])
 			}
-			columnTable.addRow(rows.Keys.At(row), columns, maxColumnBlockBytes)
+			for _, field := range layout.groupFields {
+				columnTable.pendingBytes += len(fields[field])
+			}
+			// The column table reads a group from whole blocks of the row table.
+			if columnTable.addRow(rows.Keys.At(row), columns, maxColumnBlockBytes); columnTable.pending.Len() == 0 && len(layout.groupFields) > 0 {
+				rowTable.endBlock()
+			}
 		}
 	}
-	properties := binary.AppendVarint(nil, 0)
+	parts := trailerParts{propertiesPart: binary.AppendVarint(nil, 0)}
 	for field, sizeBytes := range fieldBytes {
 		value := 2 * uint64(sizeBytes/rowCount)
-		if slices.Contains(layout.copiedFields, field) {
+		if _, isCopied := slices.BinarySearch(layout.copiedFields, field); isCopied {
 			value++
 		}
-		properties = binary.AppendUvarint(properties, value)
+		parts[propertiesPart] = binary.AppendUvarint(parts[propertiesPart], value)
 	}
-	file, rowIndex := rowTable.finish()
-	columnData, columnIndex := columnTable.finish()
-	file, filter := writer.appendKeyFilter(append(file, columnData...))
-	rowTable.firstRegion = appendTrailer(file, [...][]byte{rowIndexPart: rowIndex, columnIndexPart: columnIndex, propertiesPart: properties, keyFilterPart: filter})
+	for group := 0; group < len(layout.groupFields) && !writer.OmitsGroupFields; group++ {
+		parts[groupFieldsPart] = binary.BigEndian.AppendUint32(parts[groupFieldsPart], uint32(layout.groupFields[group]))
+	}
+	var file, columnData []byte
+	file, parts[rowIndexPart] = rowTable.finish()
+	columnData, parts[columnIndexPart] = columnTable.finish()
+	file, parts[keyFilterPart] = writer.appendKeyFilter(append(file, columnData...))
+	rowTable.firstRegion = appendTrailer(file, parts)
 	return rowTable.firstRegion
 }
 
@@ -137,5 +152,5 @@ func (writer *PatchWriter) Finish(rowCountChange int64) []byte {
 	if len(file) == 0 {
 		return nil
 	}
-	return appendTrailer(file, [...][]byte{rowIndexPart: index, propertiesPart: binary.AppendVarint(nil, rowCountChange), keyFilterPart: nil})
+	return appendTrailer(file, trailerParts{rowIndexPart: index, propertiesPart: binary.AppendVarint(nil, rowCountChange)})
 }

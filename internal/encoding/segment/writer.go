@@ -14,8 +14,8 @@ const maxBlockBytes = 64 << 10
 // Writer builds a file in memory from rows in ascending key order. It writes a narrow file, which Finish
 // converts if the rows turn out to be wide. The zero value is ready to use.
 type Writer struct {
-	// AllowsKeyFilter is whether clusterversion.KeyFilters is enabled. Set it before Finish.
-	AllowsKeyFilter bool
+	// OmitsGroupFields must be set before Finish unless clusterversion.GroupFields is enabled.
+	OmitsGroupFields bool
 
 	table    tableWriter
 	rowCount int
@@ -122,6 +122,6 @@ func (writer *Writer) Finish() []byte {
 	}
 	file, index := writer.table.finish()
 	file, filter := writer.appendKeyFilter(file)
-	writer.table.firstRegion = appendTrailer(file, [...][]byte{rowIndexPart: index, keyFilterPart: filter})
+	writer.table.firstRegion = appendTrailer(file, trailerParts{rowIndexPart: index, keyFilterPart: filter})
 	return writer.table.firstRegion
 }

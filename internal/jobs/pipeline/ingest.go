@@ -60,7 +60,7 @@ func (output ingestOutput) write(ctx context.Context, span *pb.Span, entryCount 
 func IngestSegment(ctx context.Context, task *worker.Execution, span *pb.Span, writer *segment.Writer) error {
 	file := kvclient.SegmentFile{Span: span, RowCount: uint64(writer.GetRowCount())}
 	if file.RowCount > 0 {
-		writer.AllowsKeyFilter = task.KV.Gate.IsEnabled(clusterversion.KeyFilters)
+		writer.OmitsGroupFields = !task.KV.Gate.IsEnabled(clusterversion.GroupFields)
 		file.Data = writer.Finish()
 	} else if faults.IsDisabled(faults.SpanReplacement) {
 		return nil

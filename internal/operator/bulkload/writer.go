@@ -96,7 +96,7 @@ func (writer *Writer) finishFile(ctx context.Context, endKey []byte) error {
 	writer.span = &pb.Span{StartKey: endKey, EndKey: writer.span.EndKey}
 	defer writer.segment.Reset()
 	if file.RowCount > 0 {
-		writer.segment.AllowsKeyFilter = writer.load.kv.Gate.IsEnabled(clusterversion.KeyFilters)
+		writer.segment.OmitsGroupFields = !writer.load.kv.Gate.IsEnabled(clusterversion.GroupFields)
 		file.Data = writer.segment.Finish()
 	}
 	if len(writer.pendingData)+len(file.Data) >= maxPendingBytes || len(writer.pendingFiles)+1 >= maxPendingFileCount {

@@ -94,7 +94,7 @@ func NewEngine(fileStore *files.Store) *Engine {
 }
 
 func (engine *Engine) finishFile(writer *segment.Writer) []byte {
-	writer.AllowsKeyFilter = engine.Gate.IsEnabled(clusterversion.KeyFilters)
+	writer.OmitsGroupFields = !engine.Gate.IsEnabled(clusterversion.GroupFields)
 	return writer.Finish()
 }
 

@@ -100,7 +100,7 @@ func TestCompactionWritesPatchesUntilATenthIsReplaced(t *testing.T) {
 	table.changeRows(0, 2000, 2, func(id int) *pb.Mutation { return makePatch(makeRowKey(id), nullTuple, firstLongField) })
 	table.collectAndCompare()
 	require.Nil(t, table.state.Segments[0].PatchFile)
-	require.Less(t, table.state.Segments[0].File.SizeBytes, mainFile.SizeBytes*9/10)
+	require.Less(t, table.state.Segments[0].File.SizeBytes, mainFile.SizeBytes*19/20)
 }
 
 func TestCompactionLeavesUnchangedSegmentsAlone(t *testing.T) {
