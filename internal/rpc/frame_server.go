@@ -8,6 +8,7 @@ import (
 
 	"google.golang.org/grpc"
 
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/poller"
 )
 
@@ -28,6 +29,8 @@ type FrameServer struct {
 	Poller *poller.Poller
 
 	handlers map[string]FrameHandler
+	// link is set by LimitLink.
+	link     *bulklimit.LinkLimit
 	lifetime context.Context //nolint:containedctx // Bounds the connections.
 	cancel   context.CancelFunc
 	// mutex orders the start of a handler with Stop.
@@ -47,17 +50,30 @@ func (server *FrameServer) MakeServerOption(credentials *Credentials) grpc.Serve
 	return grpc.Creds(newTransportCredentials(credentials, server))
 }
 
-// ListProtocols returns the protocols of the handlers. A nil server has none.
+// ListProtocols returns the protocols that the server prefers to GRPCProtocol. A nil server has none.
 func (server *FrameServer) ListProtocols() []string {
 	if server == nil {
 		return nil
 	}
-	return slices.Collect(maps.Keys(server.handlers))
+	protocols := slices.Collect(maps.Keys(server.handlers))
+	if server.link != nil {
+		return append(protocols, bulkProtocol)
+	}
+	return protocols
 }
 
 // ServeConn starts the handler of the connection's protocol, and returns false if there is none.
 func (server *FrameServer) ServeConn(secure *SecureConn) bool {
-	if server == nil || server.handlers[secure.GetProtocol()] == nil {
+	if server == nil {
+		return false
+	}
+	switch secure.GetProtocol() {
+	case bulkProtocol:
+		secure.markAsBulk(server.link, connectionWindowBytes)
+	case UploadProtocol:
+		secure.markAsBulk(server.link, uploadWindowBytes)
+	}
+	if server.handlers[secure.GetProtocol()] == nil {
 		return false
 	}
 	connection := NewFrameConn(secure)

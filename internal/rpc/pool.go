@@ -17,6 +17,7 @@ import (
 	"google.golang.org/grpc/experimental"
 	"google.golang.org/grpc/health/grpc_health_v1"
 
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 )
@@ -66,6 +67,7 @@ type Pool struct {
 	// relayFailureTimes maps an address to the time.Time at which no relay could reach it.
 	relayFailureTimes sync.Map
 	uploads           idleUploads
+	link              atomic.Pointer[bulklimit.LinkLimit]
 
 	mutex       sync.RWMutex
 	connections map[connectionKey]*pooledConnection // nil once closed
@@ -127,7 +129,7 @@ func (pool *Pool) Get(address string, class TrafficClass) (*grpc.ClientConn, err
 	}
 	if connection = pool.connections[key]; connection == nil {
 		var err error
-		if connection, err = pool.newConnection(address); err != nil {
+		if connection, err = pool.newConnection(address, class); err != nil {
 			return nil, err
 		}
 		if pool.connections[key] = connection; len(pool.connections) == 1 {
@@ -147,7 +149,7 @@ func (pool *Pool) findSocket(address string, class TrafficClass) *monitoredSocke
 	return nil
 }
 
-func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
+func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConnection, error) {
 	if err := ValidateAddress(address); err != nil {
 		return nil, err
 	}
@@ -155,9 +157,12 @@ func (pool *Pool) newConnection(address string) (*pooledConnection, error) {
 	options := append([]grpc.DialOption{
 		grpc.WithTransportCredentials(newTransportCredentials(pool.credentials, nil)),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			secure, err := pool.dialNode(ctx, address, GRPCProtocol)
+			secure, err := pool.dialNode(ctx, address, [...]string{Foreground: GRPCProtocol, Bulk: bulkProtocol}[class])
 			if err != nil {
 				return nil, err
+			}
+			if class == Bulk {
+				secure.markAsBulk(pool.link.Load(), connectionWindowBytes)
 			}
 			monitored := &monitoredSocket{SecureConn: secure}
 			connection.socket.Store(monitored)

@@ -79,7 +79,7 @@ type dialResult struct {
 func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *SecureConn, err error) {
 	// Raft must see partitions, because its elections move the leaders away from them.
 	if pool.listPeers == nil || protocol == RaftProtocol {
-		return DialTLS(ctx, pool.credentials, address, protocol)
+		return DialTLS(ctx, pool.credentials, address, listOfferedProtocols(protocol)...)
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
@@ -87,7 +87,7 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 	results, pendingCount := make(chan dialResult, 1+maxRelayCount), 1
 	defer func() { go closeSurplusConnections(results, pendingCount) }()
 	go func() {
-		connection, err := DialTLS(ctx, pool.credentials, address, protocol)
+		connection, err := DialTLS(ctx, pool.credentials, address, listOfferedProtocols(protocol)...)
 		results <- dialResult{connection, err, true}
 	}()
 	listRelays, relayCount := sync.OnceValue(func() []string { return pool.selectRelays(address) }), 0
@@ -193,7 +193,7 @@ func (pool *Pool) dialThroughRelay(ctx context.Context, relayAddress, address, p
 	lifetime, cancel := context.WithCancel(pool.lifetime)
 	tunnel := relayTunnel{outer, cancel}
 	_, _ = tunnel.Write([]byte(address)) // A failure also fails the handshake, which closes the tunnel.
-	connection, err := runClientHandshake(ctx, pool.credentials, tunnel, nil, []string{protocol})
+	connection, err := runClientHandshake(ctx, pool.credentials, tunnel, nil, listOfferedProtocols(protocol))
 	if err == nil {
 		go pool.closeOnceReachable(lifetime, tunnel, address, protocol)
 	}
@@ -206,7 +206,7 @@ func (pool *Pool) closeOnceReachable(ctx context.Context, tunnel net.Conn, addre
 	defer relayedConnectionCount.Dec()
 	defer tunnel.Close()
 	for concurrency.Sleep(ctx, concurrency.System, directRetryInterval) == nil {
-		if direct, err := DialTLS(ctx, pool.credentials, address, protocol); err == nil {
+		if direct, err := DialTLS(ctx, pool.credentials, address, listOfferedProtocols(protocol)...); err == nil {
 			_ = direct.NetConn().Close()
 			return
 		}

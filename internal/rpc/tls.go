@@ -162,6 +162,8 @@ type recordWriter struct {
 	net.Conn
 	mutex sync.Mutex
 	batch *[]byte
+	// bulk is nil unless the connection carries bulk data.
+	bulk *bulkSocket
 	// beforeRead, if set, is called when TLS has no complete record left. It belongs to the reader.
 	beforeRead func()
 	// largeReadBytes counts the reads of bulk data since the reader last yielded its core.
@@ -184,7 +186,7 @@ func (writer *recordWriter) Read(buffer []byte) (int, error) {
 		threads.YieldCore()
 	}
 	count, err := writer.Conn.Read(buffer)
-	if count >= tlsRecordBytes/2 {
+	if writer.bulk.finishRead(count); count >= tlsRecordBytes/2 {
 		writer.largeReadBytes += count
 	}
 	return count, err
@@ -194,7 +196,7 @@ func (writer *recordWriter) Write(record []byte) (int, error) {
 	writer.mutex.Lock()
 	defer writer.mutex.Unlock()
 	if writer.batch == nil {
-		return writer.Conn.Write(record)
+		return writer.bulk.writeInUnits(record, writer.Conn.Write)
 	}
 	*writer.batch = append(*writer.batch, record...)
 	return len(record), nil

@@ -9,7 +9,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net"
 	"slices"
 	"sync"
 	"time"
@@ -37,8 +36,8 @@ const (
 	uploadIdleTimeout = 500 * time.Millisecond
 	// uploadReadTimeout releases the upload of a paused or vanished client.
 	uploadReadTimeout = 30 * time.Second
-	// The sender's timeout of the response covers all that the sockets buffer. Linux doubles both buffers.
-	uploadSocketBytes = streamWindowBytes / 4
+	// The sender's timeout of the response covers all that the sockets buffer.
+	uploadWindowBytes = streamWindowBytes / 2
 )
 
 // UploadMessage is a request of an upload.
@@ -59,13 +58,6 @@ type UploadConn struct {
 	err error
 	// release is set on a client.
 	release func()
-}
-
-func limitUploadBuffers(secure *SecureConn) {
-	if socket, _ := secure.socket.(*tcpSocket); socket != nil {
-		tcp := socket.Conn.(*net.TCPConn)
-		_, _ = tcp.SetReadBuffer(uploadSocketBytes), tcp.SetWriteBuffer(uploadSocketBytes)
-	}
 }
 
 func (connection *UploadConn) close() { _ = connection.secure.NetConn().Close() }
@@ -167,7 +159,6 @@ func (connection *UploadConn) CloseAndReceive(response generatedMessage) error {
 // ServeUploads serves a connection of UploadProtocol until it fails. If answer returns before the last request, the
 // remaining ones are read into discarded.
 func ServeUploads(frames *FrameConn, discarded UploadMessage, answer func(*UploadConn) (response Message)) {
-	limitUploadBuffers(frames.secure)
 	for {
 		connection := &UploadConn{secure: frames.secure, hasHeader: true}
 		if connection.extendDeadline(); connection.readBytes(connection.header[:]) != nil {
@@ -241,7 +232,7 @@ func (pool *Pool) StartUpload(ctx context.Context, address string) (*UploadConn,
 		if err != nil {
 			return nil, err
 		}
-		limitUploadBuffers(secure)
+		secure.markAsBulk(pool.link.Load(), uploadWindowBytes)
 		connection = &UploadConn{secure: secure}
 	}
 	pool.uploads.activeAddresses.Store(connection, address)

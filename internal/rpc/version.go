@@ -171,7 +171,7 @@ func (credentials *Credentials) AdmitClient(connection *tls.Conn) (isAdmitted bo
 	switch {
 	case err == nil:
 		return true
-	case connection.ConnectionState().NegotiatedProtocol == GRPCProtocol:
+	case slices.Contains(listOfferedProtocols(bulkProtocol), connection.ConnectionState().NegotiatedProtocol):
 		go rejectCalls(connection, err)
 	default:
 		_ = connection.Close()

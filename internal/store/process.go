@@ -19,6 +19,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/platform/poller"
 	"rangefill/internal/rpc"
@@ -32,6 +33,7 @@ import (
 // processHost is the Host of a real process.
 type processHost struct {
 	*node.Environment
+	limits *bulklimit.Limits
 	// syncRecords holds the mappings by store id, for a store that registers again.
 	syncRecords map[uint64]*identity.SyncRecord
 	// isListening is closed by markListening, once the store has opened its port.
@@ -42,7 +44,7 @@ type processHost struct {
 // Run is Serve in a real process.
 func Run(ctx context.Context, environment *node.Environment, options Options) error {
 	isListening := make(chan struct{})
-	host := processHost{environment, map[uint64]*identity.SyncRecord{}, isListening, sync.OnceFunc(func() { close(isListening) })}
+	host := processHost{environment, environment.StartBulkLimits(ctx), map[uint64]*identity.SyncRecord{}, isListening, sync.OnceFunc(func() { close(isListening) })}
 	// The port is only tested here. Until the store serves, a refused connection makes clients
 	// fail over faster than an unanswered one.
 	listener, err := host.openListener(ctx)
@@ -58,7 +60,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	}
 	config := Config{
 		Options: options, Node: environment.Config, Logger: environment.Logger, Meta: environment.Meta, KV: kvclient.Connect(environment.Meta),
-		FS: faults.WrapFS(vfs.Default), Host: host, Limits: environment.StartBulkLimits(ctx),
+		FS: faults.WrapFS(vfs.Default), Host: host, Limits: host.limits,
 	}
 	return Serve(ctx, config)
 }
@@ -153,6 +155,7 @@ func (host processHost) Serve(ctx context.Context, services Services) error {
 	})
 	frames.Poller = transport.Poller
 	frames.RelayToPeers(host.Meta.Pool)
+	frames.LimitLink(host.limits.Link, host.Meta.Pool, host.Config.AdvertiseAddress)
 	server := rpc.NewServer(host.Credentials, frames.MakeServerOption(host.Credentials), grpc.WaitForHandlers(true))
 	pb.RegisterRaftServer(server, transport)
 	pb.RegisterRangeAdminServer(server, replica.AdminServer{Manager: services.Manager})

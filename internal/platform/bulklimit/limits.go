@@ -28,6 +28,8 @@ type Limits struct {
 	Cores *SlotLimit
 	// Disk admits reads and writes.
 	Disk *DiskLimit
+	// Link admits the bytes of bulk connections. Package rpc calls it.
+	Link *LinkLimit
 
 	machine  *Machine
 	settings atomic.Pointer[Settings]
@@ -42,7 +44,7 @@ func New(machine *Machine) *Limits {
 	}
 	limits.Cores = NewSlotLimit(machine.runtime)
 	limits.Cores.meter = &limits.meters[Cores]
-	limits.Disk = newDiskLimit(limits)
+	limits.Disk, limits.Link = newDiskLimit(limits), &LinkLimit{limits: limits, state: machine.link}
 	limits.SetSettings(ParseSettings(nil))
 	return limits
 }
@@ -50,8 +52,10 @@ func New(machine *Machine) *Limits {
 // NewPrivate returns limits that share nothing with other processes, as in a simulation.
 func NewPrivate(runtime concurrency.Runtime) *Limits { return New(newPrivateMachine(runtime)) }
 
-// SetSettings takes effect with the next UpdateTraffic.
+// SetSettings takes effect by the next UpdateTraffic.
 func (limits *Limits) SetSettings(settings Settings) { limits.settings.Store(&settings) }
+
+func (limits *Limits) getSetting(setting Setting) uint64 { return limits.settings.Load()[setting] }
 
 // UpdateTraffic records whether this process has served a foreground request since the last call.
 // It returns the share of its threads that bulk work may use, which is 1 on a machine without traffic.
@@ -63,7 +67,7 @@ func (limits *Limits) UpdateTraffic(hasServedRequest bool) (coreShare float64, h
 	if limits.Disk.update(hasTraffic); !hasTraffic {
 		return 1, false
 	}
-	return float64(limits.settings.Load()[CorePercent]) / 100, true
+	return float64(limits.getSetting(CorePercent)) / 100, true
 }
 
 // GetThreadCount returns the number of threads with which the process has started.

@@ -27,6 +27,7 @@ type Machine struct {
 	// coreIndexes are those on which the process may run.
 	coreIndexes []int
 	cores       *coreState
+	link        *linkState
 	// diskLock may be nil.
 	diskLock DiskLock
 }
@@ -35,15 +36,15 @@ type Machine struct {
 type coreState [maxCoreCount]atomic.Int64
 
 func newPrivateMachine(runtime concurrency.Runtime) *Machine {
-	return &Machine{runtime: runtime, clockOffset: initialTime - runtime.GetUptime(), threadCount: privateThreadCount, coreIndexes: []int{0}, cores: new(coreState)}
+	return &Machine{runtime: runtime, clockOffset: initialTime - runtime.GetUptime(), threadCount: privateThreadCount, coreIndexes: []int{0}, cores: new(coreState), link: new(linkState)}
 }
 
-// OpenMachine returns the machine of a real process. dataDirectory is empty for a process without a disk.
+// OpenMachine returns the machine of a real process. linkName is empty for a process that shares no link, and dataDirectory for one without a disk.
 // The result is usable after an error too, but then ignores the other processes at some resources.
-func OpenMachine(dataDirectory string) (*Machine, error) {
+func OpenMachine(linkName, dataDirectory string) (*Machine, error) {
 	machine := newPrivateMachine(concurrency.System)
 	machine.threadCount = runtime.GOMAXPROCS(0)
-	return machine, machine.attachSharedState(dataDirectory)
+	return machine, machine.attachSharedState(linkName, dataDirectory)
 }
 
 func (machine *Machine) getTime() time.Duration {
@@ -52,6 +53,7 @@ func (machine *Machine) getTime() time.Duration {
 
 func (machine *Machine) recordTraffic() {
 	endTime := int64(machine.getTime() + trafficTimeout)
+	machine.link.trafficEndTime.Store(endTime)
 	for _, index := range machine.coreIndexes {
 		machine.cores[index].Store(endTime)
 	}

@@ -29,7 +29,7 @@ func attachSegment[State any](state **State, name string) error {
 	return nil
 }
 
-func (machine *Machine) attachSharedState(dataDirectory string) error {
+func (machine *Machine) attachSharedState(linkName, dataDirectory string) error {
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
 		return os.NewSyscallError("clock_gettime", err)
@@ -42,6 +42,11 @@ func (machine *Machine) attachSharedState(dataDirectory string) error {
 			if allowed.IsSet(index) {
 				machine.coreIndexes = append(machine.coreIndexes, index)
 			}
+		}
+	}
+	if linkName != "" {
+		if err := attachSegment(&machine.link, "link 1 "+linkName); err != nil {
+			return err
 		}
 	}
 	if err := attachSegment(&machine.cores, "cores 1"); err != nil || dataDirectory == "" {

@@ -4,4 +4,4 @@ package bulklimit
 
 import "errors"
 
-func (*Machine) attachSharedState(string) error { return errors.ErrUnsupported }
+func (*Machine) attachSharedState(_, _ string) error { return errors.ErrUnsupported }

@@ -1,6 +1,7 @@
 package bulklimit
 
 import (
+	"math"
 	"strconv"
 )
 
@@ -10,6 +11,8 @@ type Setting int
 // The settings.
 const (
 	CorePercent Setting = iota
+	LinkBytesPerSecond
+	LinkDelayMicroseconds
 	settingCount
 )
 
@@ -20,11 +23,20 @@ const SettingPrefix = "bulk_"
 type Definition struct {
 	Name              string
 	Default, Min, Max uint64
+	// CanBeLearned means that 0 is valid too, and lets each machine find its own value.
+	CanBeLearned bool
+}
+
+// IsValid reports whether the setting may have the value.
+func (definition Definition) IsValid(value uint64) bool {
+	return definition.Min <= value && value <= definition.Max || value == 0 && definition.CanBeLearned
 }
 
 // Definitions is indexed by Setting.
 var Definitions = [settingCount]Definition{
-	CorePercent: {Name: SettingPrefix + "cpu_percent", Default: 50, Min: 1, Max: 100},
+	CorePercent:           {Name: SettingPrefix + "cpu_percent", Default: 50, Min: 1, Max: 100},
+	LinkBytesPerSecond:    {Name: SettingPrefix + "link_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
+	LinkDelayMicroseconds: {Name: SettingPrefix + "link_delay_microseconds", Default: 1000, Min: 100, Max: 1_000_000},
 }
 
 // Settings holds a value for each Setting.
@@ -34,7 +46,7 @@ type Settings [settingCount]uint64
 func ParseSettings(valuesByName map[string]string) (settings Settings) {
 	for setting, definition := range Definitions {
 		value, err := strconv.ParseUint(valuesByName[definition.Name], 10, 64)
-		if err != nil || value < definition.Min || value > definition.Max {
+		if err != nil || !definition.IsValid(value) {
 			value = definition.Default
 		}
 		settings[setting] = value

@@ -1,0 +1,115 @@
+package bulklimit
+
+import (
+	"cmp"
+	"context"
+	"sync/atomic"
+	"time"
+
+	"rangefill/internal/platform/concurrency"
+)
+
+const (
+	// MaxLinkUnitBytes is the most that a socket writes at once. Under a limit, a unit takes about linkUnitDuration.
+	MaxLinkUnitBytes = 128 << 10
+	minLinkUnitBytes = 16 << 10
+	linkUnitDuration = time.Millisecond
+	// A smaller transfer, such as a request or an update of a window, is charged but does not wait.
+	minDelayedBytes = 4 << 10
+	// assumedLinkBytesPerSecond sizes the receive windows of a link whose capacity is unknown.
+	assumedLinkBytesPerSecond = 128e6
+	// pausePollInterval is how often a transfer checks whether a pause has ended early.
+	pausePollInterval = 2 * time.Millisecond
+)
+
+// Direction is Inbound or Outbound.
+type Direction int
+
+// The directions of a link.
+const (
+	Inbound Direction = iota
+	Outbound
+	directionCount
+)
+
+// linkState is shared by the processes that use one link. Its times are those of Machine.getTime.
+type linkState struct {
+	directions     [directionCount]directionState
+	trafficEndTime atomic.Int64
+	// No bulk data passes until pauseEndTime.
+	pauseEndTime atomic.Int64
+	// roundTrip is the typical one without bulk data, or 0.
+	roundTrip atomic.Int64
+	// Only the LinkLearner with learnerID changes the limits until learnerEndTime.
+	learnerID      atomic.Uint64
+	learnerEndTime atomic.Int64
+}
+
+type directionState struct {
+	bucket tokenBucket
+	// learnedBytesPerSecond is 0 unless the direction has been full.
+	learnedBytesPerSecond atomic.Int64
+	// transferredBytes and delayCount only increase.
+	transferredBytes, delayCount atomic.Int64
+}
+
+// LinkLimit paces all bulk connections of a machine to a rate below the link's capacity, so that no queue forms before it.
+//
+// A sender waits before it writes. A receiver waits before it reads, and keeps a small socket buffer, so that TCP's
+// receive window grants the sender credit at the same rate. A credit is charged when it is granted and never returned,
+// so a dead or paused peer withholds nothing from the others. It is safe for concurrent use.
+type LinkLimit struct {
+	limits *Limits
+	state  *linkState
+}
+
+func (link *LinkLimit) hasTraffic(now time.Duration) bool {
+	return link.state.trafficEndTime.Load() > int64(now)
+}
+
+// getRate returns the bytes per second that apply under traffic, or 0 for no limit.
+func (link *LinkLimit) getRate(direction Direction) float64 {
+	return cmp.Or(float64(link.limits.getSetting(LinkBytesPerSecond)), float64(link.state.directions[direction].learnedBytesPerSecond.Load()))
+}
+
+// GetUnitBytes returns how many bytes a socket may write after one call of WaitForTransfer.
+func (link *LinkLimit) GetUnitBytes() int {
+	if rate := link.getRate(Outbound); rate > 0 && link.hasTraffic(link.limits.machine.getTime()) {
+		return min(max(int(rate*linkUnitDuration.Seconds()), minLinkUnitBytes), MaxLinkUnitBytes)
+	}
+	return MaxLinkUnitBytes
+}
+
+// GetWindowBytes returns the credit that one inbound connection may have outstanding, which is about the
+// bandwidth-delay product. It is 0 without traffic.
+func (link *LinkLimit) GetWindowBytes() int {
+	if !link.hasTraffic(link.limits.machine.getTime()) {
+		return 0
+	}
+	return int(cmp.Or(link.getRate(Inbound), assumedLinkBytesPerSecond) * (time.Duration(link.state.roundTrip.Load()) + linkUnitDuration).Seconds())
+}
+
+// WaitForTransfer charges sizeBytes that the caller is about to write or has just read, and waits until the limit admits them.
+func (link *LinkLimit) WaitForTransfer(direction Direction, sizeBytes int) {
+	machine, state := link.limits.machine, &link.state.directions[direction]
+	now := machine.getTime()
+	if !link.hasTraffic(now) {
+		return
+	}
+	defer state.transferredBytes.Add(int64(sizeBytes))
+	sleep := func(delay time.Duration) {
+		meter := &link.limits.meters[InboundLink+Resource(direction)]
+		meter.addWaiters(1)
+		defer meter.addWaiters(-1)
+		_ = concurrency.Sleep(context.Background(), machine.runtime, delay)
+	}
+	for ; sizeBytes >= minDelayedBytes && link.state.pauseEndTime.Load() > int64(now); now = machine.getTime() {
+		sleep(pausePollInterval)
+	}
+	if rate := link.getRate(direction); rate > 0 {
+		if delay := state.bucket.reserve(now, computeCost(sizeBytes, rate)); delay > 0 && sizeBytes >= minDelayedBytes {
+			state.delayCount.Add(1)
+			sleep(delay)
+		}
+	}
+}

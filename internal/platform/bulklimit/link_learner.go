@@ -1,0 +1,215 @@
+package bulklimit
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+const (
+	// Probes are sent every busyProbeInterval while bulk data flows, and otherwise every idleProbeInterval.
+	busyProbeInterval, idleProbeInterval = 10 * time.Millisecond, 250 * time.Millisecond
+	// rateInterval is the time over which a rate is measured. A shorter one would measure the bursts that a shaper allows.
+	rateInterval = 50 * time.Millisecond
+	// peakIntervalCount is the number of rate intervals whose greatest rate is a lower bound of the capacity.
+	peakIntervalCount = 40
+	// The link has a standing queue once all probes of minQueueDuration, and at least minQueueProbeCount, were delayed.
+	minQueueDuration   = 40 * time.Millisecond
+	minQueueProbeCount = 6
+	// A queue that outlasts maxPauseDuration does not consist of bulk data.
+	maxPauseDuration = 250 * time.Millisecond
+	// baseProbeCount is the number of probes without bulk data whose median is a peer's base round trip.
+	baseProbeCount = 9
+	// minBytesPerSecond is the lowest learned limit.
+	minBytesPerSecond = 1 << 20
+	// A direction whose rate is at least fullDirectionShare of the other's may be the full one.
+	fullDirectionShare   = 0.7
+	linkDoublingDuration = time.Second
+	learnerTimeout       = time.Second
+)
+
+var (
+	limitGauges = promauto.NewGaugeVec(prometheus.GaugeOpts{
+		Name: "rangefill_bulk_limit_bytes_per_second", Help: "The stated or learned limit of bulk work under traffic, or 0 for none.",
+	}, []string{"resource"})
+	saturationCounts = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "rangefill_bulk_saturations_total", Help: "Times that bulk work filled a resource, whose limit was then lowered.",
+	}, []string{"resource"})
+)
+
+// LinkLearner finds the capacity of a machine's link from probes to several other machines.
+//
+// A slow peer delays only its own probes, and a stall only those in flight. If all probes are delayed for some time, the
+// learner pauses the bulk data. Only if that removes the delay was the link full, and its rate then was the capacity.
+// It performs no I/O, and is safe for concurrent use.
+type LinkLearner struct {
+	link *LinkLimit
+	id   uint64
+
+	mutex sync.Mutex
+	// interval is the start of the current rate interval. isBusy means that the last one had bulk data.
+	interval      linkCounters
+	isBusy        bool
+	recentRates   [][directionCount]float64
+	growths       [directionCount]limitGrowth
+	lastProbeTime time.Duration
+	// queue is from the first of delayedProbeCount consecutive delayed probes.
+	queue             linkCounters
+	delayedProbeCount int
+	// pauseStartTime is not 0 during a pause, before which the link carried fullRates.
+	pauseStartTime time.Duration
+	fullRates      [directionCount]float64
+}
+
+type linkCounters struct {
+	time                          time.Duration
+	transferredBytes, delayCounts [directionCount]int64
+}
+
+func (counters linkCounters) computeRatesSince(start linkCounters) (rates [directionCount]float64) {
+	for direction := range rates {
+		rates[direction] = float64(counters.transferredBytes[direction]-start.transferredBytes[direction]) / max(counters.time-start.time, 1).Seconds()
+	}
+	return rates
+}
+
+// ProbePath holds the base round trip to one peer. The zero value is ready to use.
+type ProbePath struct{ baseRoundTrips []time.Duration }
+
+func (path *ProbePath) addBaseRoundTrip(roundTrip time.Duration) {
+	path.baseRoundTrips = append(path.baseRoundTrips[max(len(path.baseRoundTrips)+1-baseProbeCount, 0):], roundTrip)
+}
+
+func (path *ProbePath) getBaseRoundTrip() time.Duration {
+	return slices.Sorted(slices.Values(path.baseRoundTrips))[(len(path.baseRoundTrips)-1)/2]
+}
+
+// NewLearner returns a learner that does nothing until Advance.
+func (link *LinkLimit) NewLearner() *LinkLearner {
+	learner := &LinkLearner{link: link, id: link.limits.machine.runtime.Uint64()}
+	learner.interval = learner.readCounters()
+	return learner
+}
+
+func (learner *LinkLearner) readCounters() linkCounters {
+	counters := linkCounters{time: learner.link.limits.machine.getTime()}
+	for direction := range directionCount {
+		state := &learner.link.state.directions[direction]
+		counters.transferredBytes[direction], counters.delayCounts[direction] = state.transferredBytes.Load(), state.delayCount.Load()
+	}
+	return counters
+}
+
+// isResponsible elects one learner per link. Two of them would only lower a limit twice.
+func (learner *LinkLearner) isResponsible(now time.Duration) bool {
+	state := learner.link.state
+	if learner.link.limits.getSetting(LinkBytesPerSecond) > 0 || state.learnerID.Load() != learner.id && state.learnerEndTime.Load() > int64(now) {
+		return false
+	}
+	state.learnerID.Store(learner.id)
+	state.learnerEndTime.Store(int64(now + learnerTimeout))
+	return true
+}
+
+// Advance returns whether to probe each of pathCount paths now, and when to call it again.
+func (learner *LinkLearner) Advance(pathCount int) (shouldProbe bool, delay time.Duration) {
+	learner.mutex.Lock()
+	defer learner.mutex.Unlock()
+	counters := learner.readCounters()
+	now := counters.time
+	if !learner.link.hasTraffic(now) || pathCount == 0 {
+		learner.interval, learner.recentRates, learner.delayedProbeCount, learner.pauseStartTime = counters, nil, 0, 0
+		return false, UpdateInterval
+	}
+	isResponsible := learner.isResponsible(now)
+	if learner.pauseStartTime != 0 && now-learner.pauseStartTime >= maxPauseDuration {
+		learner.pauseStartTime = 0
+	}
+	if now-learner.interval.time >= rateInterval {
+		learner.finishInterval(counters, isResponsible)
+	}
+	probeInterval := idleProbeInterval
+	if isResponsible && (learner.isBusy || learner.pauseStartTime != 0) {
+		probeInterval = 0
+	}
+	if shouldProbe = now-learner.lastProbeTime >= probeInterval; shouldProbe {
+		learner.lastProbeTime = now
+	}
+	if probeInterval == 0 {
+		return true, busyProbeInterval
+	}
+	return shouldProbe, rateInterval
+}
+
+func (learner *LinkLearner) finishInterval(counters linkCounters, isResponsible bool) {
+	rates := counters.computeRatesSince(learner.interval)
+	learner.isBusy = max(rates[Inbound], rates[Outbound]) >= minBytesPerSecond/2
+	learner.recentRates = append(learner.recentRates[max(len(learner.recentRates)+1-peakIntervalCount, 0):], rates)
+	for direction := range directionCount {
+		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
+		if isResponsible && counters.delayCounts[direction] > learner.interval.delayCounts[direction] && learner.delayedProbeCount < minQueueProbeCount/2 {
+			limit.Store(int64(learner.growths[direction].raiseLimit(float64(limit.Load()), rateInterval, linkDoublingDuration)))
+		}
+		limitGauges.WithLabelValues((InboundLink + Resource(direction)).String()).Set(learner.link.getRate(direction))
+	}
+	learner.interval = counters
+}
+
+// RecordProbe takes the round trip of a probe that has just returned.
+func (learner *LinkLearner) RecordProbe(path *ProbePath, roundTrip time.Duration) {
+	learner.mutex.Lock()
+	defer learner.mutex.Unlock()
+	counters := learner.readCounters()
+	rates, isPaused := counters.computeRatesSince(learner.interval), learner.pauseStartTime != 0
+	// Late in a pause, the delay is one that bulk data has not caused.
+	isIdle := !learner.isBusy && !isPaused && max(rates[Inbound], rates[Outbound]) < minBytesPerSecond/2 ||
+		isPaused && counters.time-roundTrip-learner.pauseStartTime >= maxPauseDuration/2
+	if isIdle || len(path.baseRoundTrips) == 0 || roundTrip < path.getBaseRoundTrip()/2 {
+		path.addBaseRoundTrip(roundTrip)
+		learner.link.state.roundTrip.Store(int64(path.getBaseRoundTrip()))
+	}
+	base := path.getBaseRoundTrip()
+	isDelayed := roundTrip > base+base/2+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond
+	switch {
+	case isIdle:
+		learner.delayedProbeCount = 0
+	case !isDelayed:
+		if learner.delayedProbeCount = 0; isPaused {
+			learner.lowerLimits()
+		}
+	case learner.delayedProbeCount == 0:
+		learner.queue, learner.delayedProbeCount = counters, 1
+	default:
+		learner.delayedProbeCount++
+		if !isPaused && learner.delayedProbeCount >= minQueueProbeCount && counters.time-learner.queue.time >= minQueueDuration && learner.isResponsible(counters.time) {
+			learner.pauseStartTime, learner.fullRates = counters.time, counters.computeRatesSince(learner.queue)
+			learner.link.state.pauseEndTime.Store(int64(counters.time + maxPauseDuration))
+		}
+	}
+}
+
+// lowerLimits ends a pause that has removed the delay.
+func (learner *LinkLearner) lowerLimits() {
+	for direction := range directionCount {
+		if learner.fullRates[direction] < fullDirectionShare*learner.fullRates[Inbound+Outbound-direction] {
+			continue
+		}
+		capacity := learner.fullRates[direction]
+		for _, rates := range learner.recentRates {
+			capacity = max(capacity, rates[direction])
+		}
+		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
+		if previous := float64(limit.Load()); previous > 0 {
+			capacity = min(capacity, previous)
+		}
+		limit.Store(int64(max(capacityShare*capacity, minBytesPerSecond)))
+		learner.growths[direction] = limitGrowth{}
+		saturationCounts.WithLabelValues((InboundLink + Resource(direction)).String()).Inc()
+	}
+	learner.recentRates, learner.pauseStartTime, learner.isBusy = nil, 0, true
+	learner.interval = learner.readCounters()
+	learner.link.state.pauseEndTime.Store(0)
+}

@@ -1,0 +1,7 @@
+//go:build !linux
+
+package rpc
+
+func (*tcpSocket) limitUnsentBytes(int) {}
+
+func (*tcpSocket) setReceiveWindow(int) {}
