@@ -30,6 +30,8 @@ type TrafficClass int
 const (
 	Foreground TrafficClass = iota
 	Bulk
+	// BulkControl carries the small calls of bulk work. They may take as long as those of Bulk.
+	BulkControl
 )
 
 // gRPC's own keepalive cannot probe more often than every 10 s, so the pool monitors connections
@@ -157,7 +159,7 @@ func (pool *Pool) newConnection(address string, class TrafficClass) (*pooledConn
 	options := append([]grpc.DialOption{
 		grpc.WithTransportCredentials(newTransportCredentials(pool.credentials, nil)),
 		grpc.WithContextDialer(func(ctx context.Context, _ string) (net.Conn, error) {
-			secure, err := pool.dialNode(ctx, address, [...]string{Foreground: GRPCProtocol, Bulk: bulkProtocol}[class])
+			secure, err := pool.dialNode(ctx, address, [...]string{Foreground: GRPCProtocol, Bulk: bulkProtocol, BulkControl: GRPCProtocol}[class])
 			if err != nil {
 				return nil, err
 			}
@@ -233,7 +235,7 @@ func (connection *pooledConnection) checkLiveness(ctx context.Context, class Tra
 		return
 	}
 	tickLimit := int32(closeTickCount)
-	if class == Bulk {
+	if class != Foreground {
 		tickLimit = bulkCloseTickCount
 	}
 	switch tickCount := socket.silentTickCount.Add(1); {

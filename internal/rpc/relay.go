@@ -83,7 +83,7 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 	}
 	ctx, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	closeSilentConnections := pool.watchBulkConnections(address)
+	closeSilentBulk, closeSilentControl := pool.watchConnection(address, Bulk), pool.watchConnection(address, BulkControl)
 	results, pendingCount := make(chan dialResult, 1+maxRelayCount), 1
 	defer func() { go closeSurplusConnections(results, pendingCount) }()
 	go func() {
@@ -106,7 +106,9 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 		case result := <-results:
 			if pendingCount--; result.err == nil {
 				if !result.isDirect {
-					closeSilentConnections()
+					pool.uploads.closeConnections(address)
+					closeSilentBulk()
+					closeSilentControl()
 				}
 				return result.connection, nil
 			}
@@ -126,16 +128,16 @@ func (pool *Pool) dialNode(ctx context.Context, address, protocol string) (_ *Se
 	return nil, directError
 }
 
-// watchBulkConnections returns the function to call if only a relay reaches address. That closes the upload connections, and
-// a direct Bulk connection that has received nothing meanwhile. Their calls would otherwise wait for timeouts of seconds,
+// watchConnection returns the function to call if only a relay reaches address. That closes
+// a direct connection of the class that has received nothing meanwhile. Its calls would otherwise wait for timeouts of seconds,
 // because the peer answers its pings through the relay and is not suspected.
-func (pool *Pool) watchBulkConnections(address string) (closeSilentConnections func()) {
-	socket, readCount := pool.findSocket(address, Bulk), uint64(0)
+func (pool *Pool) watchConnection(address string, class TrafficClass) (closeIfSilent func()) {
+	socket, readCount := pool.findSocket(address, class), uint64(0)
 	if socket != nil {
 		readCount = socket.readCount.Load()
 	}
 	return func() {
-		if pool.uploads.closeConnections(address); socket == nil {
+		if socket == nil {
 			return
 		}
 		switch _, isRelayed := socket.NetConn().(relayTunnel); {

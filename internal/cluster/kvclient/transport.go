@@ -74,9 +74,9 @@ func callBulk[Request, Response any](ctx context.Context, transport *networkTran
 func callBulkUnmonitored[Request, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (*Response, error),
 ) (response *Response, err error) {
-	bulk, err := transport.GetBulkClient(ctx, storeID)
+	connection, err := transport.GetStoreConnection(ctx, storeID, rpc.BulkControl)
 	if err == nil {
-		response, err = method(bulk, ctx, request)
+		response, err = method(pb.NewBulkClient(connection), ctx, request)
 	}
 	return response, convertTransportError(ctx, storeID, err)
 }

@@ -29,7 +29,7 @@ type Planner struct {
 	Accounts *accounts.Registry
 	// ComputedVariables names the session variables whose values the engine does not hold.
 	ComputedVariables []string
-	ReadRowLimit      func(context.Context) (uint64, error)
+	ReadSettings      func(context.Context) (map[string]uint64, error)
 	// ReadStatus returns the values of SHOW STATUS by name.
 	ReadStatus func(ctx *sql.Context, isGlobal bool) map[string]any
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/plan"
@@ -32,10 +33,13 @@ func (listing variableListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.
 		return nil, err
 	}
 	rows, err := sql.RowIterToRows(ctx, iterator)
+	readSettings := sync.OnceValue(func() map[string]uint64 { return listing.readSettings(ctx) })
 	for _, row := range rows {
 		name := strings.ToLower(row[0].(string))
-		if name == queue.RowLimitSetting {
-			row[1] = listing.formatRowLimit(ctx)
+		if queue.FindSetting(name) != nil {
+			if row[1] = nil; readSettings() != nil {
+				row[1] = fmt.Sprint(readSettings()[name])
+			}
 		} else if !isGlobal && (slices.Contains(listing.planner.ComputedVariables, name) || slices.Contains(databaseVariables, name)) {
 			if row[1], err = listing.formatVariable(ctx, name); err != nil {
 				return nil, err
@@ -56,12 +60,11 @@ func (listing variableListing) formatVariable(ctx *sql.Context, name string) (an
 	return scalar.NewText(ctx, variable).Eval(ctx, nil)
 }
 
-// formatRowLimit warns and returns nil if the meta nodes do not answer, so that the other variables are still listed.
-func (listing variableListing) formatRowLimit(ctx *sql.Context) any {
-	rowsPerSecond, err := listing.planner.ReadRowLimit(ctx)
+// readSettings warns and returns nil if the meta nodes do not answer, so that the other variables are still listed.
+func (listing variableListing) readSettings(ctx *sql.Context) map[string]uint64 {
+	values, err := listing.planner.ReadSettings(ctx)
 	if err != nil {
-		ctx.Warn(mysql.ERUnknownError, "Cannot read %s: %v", queue.RowLimitSetting, err)
-		return nil
+		ctx.Warn(mysql.ERUnknownError, "Cannot read %s and the other global settings: %v", queue.RowLimitSetting, err)
 	}
-	return fmt.Sprint(rowsPerSecond)
+	return values
 }

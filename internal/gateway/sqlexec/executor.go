@@ -84,7 +84,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	executor.Accounts = accounts.NewRegistry(engineAnalyzer.Catalog.MySQLDb, cluster.Metadata, cluster.Gate, rootPassword)
 	databases.waitForAccounts = executor.Accounts.WaitForLease
 	executor.showPlanner = introspection.Planner{
-		Analyzer: engineAnalyzer, Accounts: executor.Accounts, ComputedVariables: slices.Collect(maps.Keys(computedVariables)), ReadRowLimit: executor.readRowLimit,
+		Analyzer: engineAnalyzer, Accounts: executor.Accounts, ComputedVariables: slices.Collect(maps.Keys(computedVariables)), ReadSettings: executor.readSettings,
 		ReadStatus: executor.readStatus,
 	}
 	if err := executor.defineVariables(); err != nil {

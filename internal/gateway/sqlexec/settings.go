@@ -137,9 +137,10 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 
 // GetSessionVariable implements sql.Session.
 func (session *Session) GetSessionVariable(ctx *sql.Context, name string) (any, error) {
-	// The session's own copy of the row limit is only its default.
-	if strings.EqualFold(name, queue.RowLimitSetting) {
-		return session.executor.jobs.GetRowLimit(ctx)
+	// The session's own copy of a global setting is only its default.
+	if setting := queue.FindSetting(name); setting != nil {
+		values, err := session.executor.jobs.ReadSettings(ctx)
+		return values[setting.Name], err
 	}
 	if computeValue := computedVariables[strings.ToLower(name)]; computeValue != nil {
 		return computeValue(session, ctx), nil

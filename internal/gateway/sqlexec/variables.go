@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/gateway/accounts"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/jobs/queue"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
@@ -98,21 +99,17 @@ func convertNumericSetting(name string, value any) (any, error) {
 	return value, nil
 }
 
-var rowLimitType = types.NewSystemUintType(queue.RowLimitSetting, 0, math.MaxInt64)
+var settingType = types.NewSystemUintType("setting", 0, math.MaxInt64)
 
-func (executor *Executor) readRowLimit(ctx context.Context) (uint64, error) {
+func (executor *Executor) readSettings(ctx context.Context) (map[string]uint64, error) {
 	ctx, cancel := context.WithTimeout(ctx, settingReadTimeout)
 	defer cancel()
-	return executor.jobs.GetRowLimit(ctx)
+	return executor.jobs.ReadSettings(ctx)
 }
 
 // defineVariables changes the engine's system variables, which are global to the process.
 func (executor *Executor) defineVariables() error {
 	variables := []sql.SystemVariable{&sql.MysqlSystemVariable{
-		Name: queue.RowLimitSetting, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Dynamic: true,
-		Type: rowLimitType, Default: uint64(0),
-		ValueFunction: func() (any, error) { return executor.readRowLimit(context.Background()) },
-	}, &sql.MysqlSystemVariable{
 		Name: timeZoneVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemStringType(timeZoneVariable), Default: "+00:00",
 	}, &sql.MysqlSystemVariable{
@@ -133,6 +130,15 @@ func (executor *Executor) defineVariables() error {
 		Name: optimizerSwitchVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
 		Type: types.NewSystemStringType(optimizerSwitchVariable), Default: invisibleIndexesFlag + "=off",
 	}}
+	for _, setting := range queue.Settings {
+		variables = append(variables, &sql.MysqlSystemVariable{
+			Name: setting.Name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Global), Dynamic: true, Type: settingType, Default: setting.Default,
+			ValueFunction: func() (any, error) {
+				values, err := executor.readSettings(context.Background())
+				return values[setting.Name], err
+			},
+		})
+	}
 	for _, name := range isolationVariables {
 		variables = append(variables, &sql.MysqlSystemVariable{
 			Name: name, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
@@ -282,8 +288,9 @@ func (session *Session) setGlobal(ctx *sql.Context, set *plan.Set) (isGlobal boo
 		if err := accounts.RequireSuper(ctx); err != nil {
 			return true, err
 		}
-		if !strings.EqualFold(variable.Name, queue.RowLimitSetting) {
-			return true, sqlerror.NewNotSupported("SET GLOBAL %s; the only global setting is %s", variable.Name, queue.RowLimitSetting)
+		setting := queue.FindSetting(variable.Name)
+		if setting == nil {
+			return true, sqlerror.NewNotSupported("SET GLOBAL %s; the only global settings are %s and those that start with %s", variable.Name, queue.RowLimitSetting, bulklimit.SettingPrefix)
 		}
 		if len(set.Exprs) > 1 {
 			return true, sqlerror.NewNotSupported("SET GLOBAL together with other assignments")
@@ -292,11 +299,11 @@ func (session *Session) setGlobal(ctx *sql.Context, set *plan.Set) (isGlobal boo
 		if err != nil {
 			return true, err
 		}
-		rowsPerSecond, inRange, err := rowLimitType.Convert(ctx, value)
-		if err != nil || inRange != sql.InRange {
-			return true, sqlerror.WrongVariableValue.New("Variable '%s' can't be set to the value of '%v'; expected a row count, or 0 for no limit", variable.Name, value)
+		number, inRange, err := settingType.Convert(ctx, value)
+		if err != nil || inRange != sql.InRange || !setting.IsValid(number.(uint64)) {
+			return true, sqlerror.WrongVariableValue.New("Variable '%s' can't be set to the value of '%v'; expected %s", variable.Name, value, setting.DescribeValues())
 		}
-		return true, session.executor.jobs.SetRowLimit(ctx, rowsPerSecond.(uint64))
+		return true, session.executor.jobs.WriteSetting(ctx, setting.Name, number.(uint64))
 	}
 	return false, nil
 }

@@ -37,4 +37,11 @@ SET GLOBAL index_build_max_rows_per_second = 'fast' => error 1231
 SET index_build_max_rows_per_second = 1 ~> error
 SET GLOBAL index_build_max_rows_per_second = DEFAULT
 SELECT @@index_build_max_rows_per_second => 0
+SET GLOBAL bulk_cpu_percent = 0 => error 1231
+SET GLOBAL bulk_link_bytes_per_second = 1000 => error 1231
+SET GLOBAL bulk_link_bytes_per_second = 0
+SET GLOBAL bulk_cpu_percent = 70
+b> SHOW VARIABLES LIKE 'bulk_cpu%' => bulk_cpu_percent,70
+SET GLOBAL bulk_cpu_percent = DEFAULT
+SELECT @@bulk_cpu_percent => 50
 SET GLOBAL max_connections = 1 => error 1235

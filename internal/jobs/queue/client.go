@@ -338,15 +338,7 @@ func (client *Client) GetRowLimit(ctx context.Context) (uint64, error) {
 
 // SetRowLimit durably sets the limit that GetRowLimit returns. Running jobs follow it at once.
 func (client *Client) SetRowLimit(ctx context.Context, rowsPerSecond uint64) error {
-	entry, _, err := client.readNumber(ctx, rowLimitKey)
-	if err != nil {
-		return err
-	}
-	// If the condition fails, either an earlier attempt was applied or a concurrent call overwrites this one.
-	_, err = CommitUntilKnown(ctx, client.runtime, client.store,
-		[]metakv.Condition{metakv.RequireModifiedAt(rowLimitKey, entry.ModRevision)},
-		metakv.Put(rowLimitKey, strconv.AppendUint(nil, rowsPerSecond, 10)))
-	return err
+	return client.WriteSetting(ctx, RowLimitSetting, rowsPerSecond)
 }
 
 func (client *Client) readNumber(ctx context.Context, key string) (metakv.Entry, uint64, error) {

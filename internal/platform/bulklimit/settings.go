@@ -1,6 +1,7 @@
 package bulklimit
 
 import (
+	"fmt"
 	"math"
 	"strconv"
 )
@@ -32,6 +33,25 @@ func (definition Definition) IsValid(value uint64) bool {
 	return definition.Min <= value && value <= definition.Max || value == 0 && definition.CanBeLearned
 }
 
+// DescribeValues returns the valid values, for an error message.
+func (definition Definition) DescribeValues() string {
+	description := fmt.Sprintf("an integer from %d to %d", definition.Min, definition.Max)
+	if definition.CanBeLearned {
+		return description + ", or 0 to learn it"
+	} else if definition.Min == 0 {
+		return description + ", where 0 is no limit"
+	}
+	return description
+}
+
+// ParseValue returns the default unless text is a valid decimal value.
+func (definition Definition) ParseValue(text string) uint64 {
+	if value, err := strconv.ParseUint(text, 10, 64); err == nil && definition.IsValid(value) {
+		return value
+	}
+	return definition.Default
+}
+
 // Definitions is indexed by Setting.
 var Definitions = [settingCount]Definition{
 	CorePercent:           {Name: SettingPrefix + "cpu_percent", Default: 50, Min: 1, Max: 100},
@@ -42,14 +62,10 @@ var Definitions = [settingCount]Definition{
 // Settings holds a value for each Setting.
 type Settings [settingCount]uint64
 
-// ParseSettings takes decimal values by name. A missing or invalid one selects the default.
+// ParseSettings applies ParseValue to the texts of all settings.
 func ParseSettings(valuesByName map[string]string) (settings Settings) {
 	for setting, definition := range Definitions {
-		value, err := strconv.ParseUint(valuesByName[definition.Name], 10, 64)
-		if err != nil || !definition.IsValid(value) {
-			value = definition.Default
-		}
-		settings[setting] = value
+		settings[setting] = definition.ParseValue(valuesByName[definition.Name])
 	}
 	return settings
 }
