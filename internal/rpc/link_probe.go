@@ -1,10 +1,11 @@
 package rpc
 
-// Each store connects to a few stores on other machines and echoes the bytes that they send. So every store
+// Each store connects to a few stores on other machines and answers each byte that they send with its uptime. So every store
 // can measure the round trip through its own port, which is the path of its statements and its bulk data.
 
 import (
 	"context"
+	"encoding/binary"
 	"io"
 	"net"
 	"slices"
@@ -69,11 +70,12 @@ func (prober *linkProber) receiveEchoes(connection *SecureConn) {
 	prober.pathCount.Add(1)
 	defer prober.pathCount.Add(-1)
 	var roundTrips bulklimit.ProbePath
-	for echo := make([]byte, 1); ; path.sendUptime.Store(0) {
+	for echo := make([]byte, 8); ; path.sendUptime.Store(0) {
 		if _, err := io.ReadFull(connection, echo); err != nil {
 			return
 		}
-		prober.learner.RecordProbe(&roundTrips, concurrency.System.GetUptime()-time.Duration(path.sendUptime.Load()))
+		sendUptime, peerUptime := time.Duration(path.sendUptime.Load()), time.Duration(binary.BigEndian.Uint64(echo))
+		prober.learner.RecordProbe(&roundTrips, bulklimit.Probe{RoundTrip: concurrency.System.GetUptime() - sendUptime, OutboundTime: peerUptime - sendUptime})
 	}
 }
 
@@ -130,7 +132,9 @@ func (pool *Pool) echoProbes(ctx context.Context, address string) {
 		return
 	}
 	context.AfterFunc(ctx, func() { _ = connection.NetConn().Close() })
-	if connection.GetProtocol() == linkProbeProtocol {
-		_, _ = io.CopyBuffer(connection, connection, make([]byte, 1))
+	for buffer := make([]byte, 8); err == nil && connection.GetProtocol() == linkProbeProtocol; {
+		if _, err = io.ReadFull(connection, buffer[:1]); err == nil {
+			_, err = connection.Write(binary.BigEndian.AppendUint64(buffer[:0], uint64(concurrency.System.GetUptime())))
+		}
 	}
 }

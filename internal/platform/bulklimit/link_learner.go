@@ -25,8 +25,8 @@ const (
 	baseProbeCount = 9
 	// minBytesPerSecond is the lowest learned limit.
 	minBytesPerSecond = 1 << 20
-	// A direction whose rate is at least fullDirectionShare of the other's may be the full one.
-	fullDirectionShare   = 0.7
+	// A direction is full if it has caused minDelayShare of the probes' delay.
+	minDelayShare        = 0.3
 	linkDoublingDuration = time.Second
 	learnerTimeout       = time.Second
 )
@@ -59,6 +59,7 @@ type LinkLearner struct {
 	// queue is from the first of delayedProbeCount consecutive delayed probes.
 	queue             linkCounters
 	delayedProbeCount int
+	queueDelays       [directionCount]time.Duration
 	// pauseStartTime is not 0 during a pause, before which the link carried fullRates.
 	pauseStartTime time.Duration
 	fullRates      [directionCount]float64
@@ -77,7 +78,18 @@ func (counters linkCounters) computeRatesSince(start linkCounters) (rates [direc
 }
 
 // ProbePath holds the base round trip to one peer. The zero value is ready to use.
-type ProbePath struct{ baseRoundTrips []time.Duration }
+type ProbePath struct {
+	baseRoundTrips []time.Duration
+	// lastProbe is the last one without a delay, which is so recent that the drift of the clocks does not matter.
+	lastProbe Probe
+}
+
+// Probe is the result of one probe.
+type Probe struct {
+	RoundTrip time.Duration
+	// OutboundTime is the peer's time at the probe's arrival minus the local time at its departure.
+	OutboundTime time.Duration
+}
 
 func (path *ProbePath) addBaseRoundTrip(roundTrip time.Duration) {
 	path.baseRoundTrips = append(path.baseRoundTrips[max(len(path.baseRoundTrips)+1-baseProbeCount, 0):], roundTrip)
@@ -128,11 +140,11 @@ func (learner *LinkLearner) Advance(pathCount int) (shouldProbe bool, delay time
 	if learner.pauseStartTime != 0 && now-learner.pauseStartTime >= maxPauseDuration {
 		learner.pauseStartTime = 0
 	}
-	if now-learner.interval.time >= rateInterval {
+	if now-learner.interval.time >= rateInterval-maxTimerDelay {
 		learner.finishInterval(counters, isResponsible)
 	}
 	probeInterval := idleProbeInterval
-	if isResponsible && (learner.isBusy || learner.pauseStartTime != 0) {
+	if isResponsible && (learner.hasBulkData(counters) || learner.pauseStartTime != 0) {
 		probeInterval = 0
 	}
 	if shouldProbe = now-learner.lastProbeTime >= probeInterval; shouldProbe {
@@ -141,7 +153,12 @@ func (learner *LinkLearner) Advance(pathCount int) (shouldProbe bool, delay time
 	if probeInterval == 0 {
 		return true, busyProbeInterval
 	}
-	return shouldProbe, rateInterval
+	return shouldProbe, rateInterval / 2
+}
+
+func (learner *LinkLearner) hasBulkData(counters linkCounters) bool {
+	rates := counters.computeRatesSince(learner.interval)
+	return learner.isBusy || max(rates[Inbound], rates[Outbound]) >= minBytesPerSecond/2
 }
 
 func (learner *LinkLearner) finishInterval(counters linkCounters, isResponsible bool) {
@@ -158,14 +175,14 @@ func (learner *LinkLearner) finishInterval(counters linkCounters, isResponsible 
 	learner.interval = counters
 }
 
-// RecordProbe takes the round trip of a probe that has just returned.
-func (learner *LinkLearner) RecordProbe(path *ProbePath, roundTrip time.Duration) {
+// RecordProbe takes a probe that has just returned.
+func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 	learner.mutex.Lock()
 	defer learner.mutex.Unlock()
-	counters := learner.readCounters()
-	rates, isPaused := counters.computeRatesSince(learner.interval), learner.pauseStartTime != 0
+	counters, roundTrip := learner.readCounters(), probe.RoundTrip
+	isPaused := learner.pauseStartTime != 0
 	// Late in a pause, the delay is one that bulk data has not caused.
-	isIdle := !learner.isBusy && !isPaused && max(rates[Inbound], rates[Outbound]) < minBytesPerSecond/2 ||
+	isIdle := !isPaused && !learner.hasBulkData(counters) ||
 		isPaused && counters.time-roundTrip-learner.pauseStartTime >= maxPauseDuration/2
 	if isIdle || len(path.baseRoundTrips) == 0 || roundTrip < path.getBaseRoundTrip()/2 {
 		path.addBaseRoundTrip(roundTrip)
@@ -173,12 +190,22 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, roundTrip time.Duration
 	}
 	base := path.getBaseRoundTrip()
 	isDelayed := roundTrip > base+base/2+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond
+	if learner.delayedProbeCount == 0 && !isPaused {
+		learner.queueDelays = [directionCount]time.Duration{}
+	}
+	if isDelayed && !isIdle {
+		outboundDelay := probe.OutboundTime - path.lastProbe.OutboundTime
+		learner.queueDelays[Outbound] += max(outboundDelay, 0)
+		learner.queueDelays[Inbound] += max(roundTrip-path.lastProbe.RoundTrip-outboundDelay, 0)
+	} else {
+		path.lastProbe = probe
+	}
 	switch {
 	case isIdle:
 		learner.delayedProbeCount = 0
 	case !isDelayed:
 		if learner.delayedProbeCount = 0; isPaused {
-			learner.lowerLimits()
+			learner.lowerLimits(counters)
 		}
 	case learner.delayedProbeCount == 0:
 		learner.queue, learner.delayedProbeCount = counters, 1
@@ -192,14 +219,21 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, roundTrip time.Duration
 }
 
 // lowerLimits ends a pause that has removed the delay.
-func (learner *LinkLearner) lowerLimits() {
+func (learner *LinkLearner) lowerLimits(counters linkCounters) {
+	drainedRates := counters.computeRatesSince(learner.queue)
 	for direction := range directionCount {
-		if learner.fullRates[direction] < fullDirectionShare*learner.fullRates[Inbound+Outbound-direction] {
+		if float64(learner.queueDelays[direction]) < minDelayShare*float64(learner.queueDelays[Inbound]+learner.queueDelays[Outbound]) ||
+			learner.fullRates[direction] < minBytesPerSecond/2 {
 			continue
 		}
 		capacity := learner.fullRates[direction]
-		for _, rates := range learner.recentRates {
-			capacity = max(capacity, rates[direction])
+		if direction == Outbound {
+			// Written bytes may have left the sockets only during the pause.
+			capacity = drainedRates[Outbound]
+		}
+		for index := 1; index < len(learner.recentRates); index++ {
+			// A single interval may have filled or emptied the sockets' buffers.
+			capacity = max(capacity, min(learner.recentRates[index-1][direction], learner.recentRates[index][direction]))
 		}
 		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
 		if previous := float64(limit.Load()); previous > 0 {
@@ -210,6 +244,6 @@ func (learner *LinkLearner) lowerLimits() {
 		saturationCounts.WithLabelValues((InboundLink + Resource(direction)).String()).Inc()
 	}
 	learner.recentRates, learner.pauseStartTime, learner.isBusy = nil, 0, true
-	learner.interval = learner.readCounters()
+	learner.interval = counters
 	learner.link.state.pauseEndTime.Store(0)
 }
