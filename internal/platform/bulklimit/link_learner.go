@@ -16,17 +16,10 @@ const (
 	rateInterval = 50 * time.Millisecond
 	// peakIntervalCount is the number of rate intervals whose greatest rate is a lower bound of the capacity.
 	peakIntervalCount = 40
-	// The link has a standing queue once all probes of minQueueDuration, and at least minQueueProbeCount, were delayed.
-	minQueueDuration   = 40 * time.Millisecond
-	minQueueProbeCount = 6
 	// A queue that outlasts maxPauseDuration does not consist of bulk data.
 	maxPauseDuration = 250 * time.Millisecond
 	// baseProbeCount is the number of probes without bulk data whose median is a peer's base round trip.
-	baseProbeCount = 9
-	// minBytesPerSecond is the lowest learned limit.
-	minBytesPerSecond = 1 << 20
-	// A direction is full if it has caused minDelayShare of the probes' delay.
-	minDelayShare        = 0.3
+	baseProbeCount       = 9
 	linkDoublingDuration = time.Second
 	learnerTimeout       = time.Second
 )
@@ -54,12 +47,9 @@ type LinkLearner struct {
 	interval      linkCounters
 	isBusy        bool
 	recentRates   [][directionCount]float64
-	growths       [directionCount]limitGrowth
+	estimates     [directionCount]capacityEstimate
 	lastProbeTime time.Duration
-	// queue is from the first of delayedProbeCount consecutive delayed probes.
-	queue             linkCounters
-	delayedProbeCount int
-	queueDelays       [directionCount]time.Duration
+	queue         linkQueue
 	// pauseStartTime is not 0 during a pause, before which the link carried fullRates.
 	pauseStartTime time.Duration
 	fullRates      [directionCount]float64
@@ -133,7 +123,7 @@ func (learner *LinkLearner) Advance(pathCount int) (shouldProbe bool, delay time
 	counters := learner.readCounters()
 	now := counters.time
 	if !learner.link.hasTraffic(now) || pathCount == 0 {
-		learner.interval, learner.recentRates, learner.delayedProbeCount, learner.pauseStartTime = counters, nil, 0, 0
+		learner.interval, learner.recentRates, learner.queue.probeCount, learner.pauseStartTime = counters, nil, 0, 0
 		return false, UpdateInterval
 	}
 	isResponsible := learner.isResponsible(now)
@@ -167,8 +157,8 @@ func (learner *LinkLearner) finishInterval(counters linkCounters, isResponsible 
 	learner.recentRates = append(learner.recentRates[max(len(learner.recentRates)+1-peakIntervalCount, 0):], rates)
 	for direction := range directionCount {
 		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
-		if isResponsible && counters.delayCounts[direction] > learner.interval.delayCounts[direction] && learner.delayedProbeCount < minQueueProbeCount/2 {
-			limit.Store(int64(learner.growths[direction].raiseLimit(float64(limit.Load()), rateInterval, linkDoublingDuration)))
+		if isResponsible && counters.delayCounts[direction] > learner.interval.delayCounts[direction] && learner.queue.probeCount < minQueueProbeCount/2 {
+			limit.Store(int64(learner.estimates[direction].raiseLimit(float64(limit.Load()), rateInterval, linkDoublingDuration)))
 		}
 		limitGauges.WithLabelValues((InboundLink + Resource(direction)).String()).Set(learner.link.getRate(direction))
 	}
@@ -179,40 +169,26 @@ func (learner *LinkLearner) finishInterval(counters linkCounters, isResponsible 
 func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 	learner.mutex.Lock()
 	defer learner.mutex.Unlock()
-	counters, roundTrip := learner.readCounters(), probe.RoundTrip
-	isPaused := learner.pauseStartTime != 0
+	counters, isPaused := learner.readCounters(), learner.pauseStartTime != 0
 	// Late in a pause, the delay is one that bulk data has not caused.
-	isIdle := !isPaused && !learner.hasBulkData(counters) ||
-		isPaused && counters.time-roundTrip-learner.pauseStartTime >= maxPauseDuration/2
-	if isIdle || len(path.baseRoundTrips) == 0 || roundTrip < path.getBaseRoundTrip()/2 {
-		path.addBaseRoundTrip(roundTrip)
+	isIdle := !isPaused && !learner.hasBulkData(counters) || isPaused && counters.time-probe.RoundTrip-learner.pauseStartTime >= maxPauseDuration/2
+	if isIdle || len(path.baseRoundTrips) == 0 || probe.RoundTrip < path.getBaseRoundTrip()/2 {
+		path.addBaseRoundTrip(probe.RoundTrip)
 		learner.link.state.roundTrip.Store(int64(path.getBaseRoundTrip()))
 	}
 	base := path.getBaseRoundTrip()
-	isDelayed := roundTrip > base+base/2+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond
-	if learner.delayedProbeCount == 0 && !isPaused {
-		learner.queueDelays = [directionCount]time.Duration{}
-	}
-	if isDelayed && !isIdle {
-		outboundDelay := probe.OutboundTime - path.lastProbe.OutboundTime
-		learner.queueDelays[Outbound] += max(outboundDelay, 0)
-		learner.queueDelays[Inbound] += max(roundTrip-path.lastProbe.RoundTrip-outboundDelay, 0)
-	} else {
-		path.lastProbe = probe
-	}
+	delay := probe.RoundTrip - base
+	isDelayed := delay > base/2+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond
 	switch {
-	case isIdle:
-		learner.delayedProbeCount = 0
-	case !isDelayed:
-		if learner.delayedProbeCount = 0; isPaused {
+	case isIdle || !isDelayed:
+		if isPaused && !isIdle {
 			learner.lowerLimits(counters)
 		}
-	case learner.delayedProbeCount == 0:
-		learner.queue, learner.delayedProbeCount = counters, 1
-	default:
-		learner.delayedProbeCount++
-		if !isPaused && learner.delayedProbeCount >= minQueueProbeCount && counters.time-learner.queue.time >= minQueueDuration && learner.isResponsible(counters.time) {
-			learner.pauseStartTime, learner.fullRates = counters.time, counters.computeRatesSince(learner.queue)
+		path.lastProbe, learner.queue.probeCount = probe, 0
+	case !isPaused:
+		learner.queue.addProbe(counters, delay, probe.OutboundTime-path.lastProbe.OutboundTime)
+		if learner.queue.isStanding(counters.time) && learner.isResponsible(counters.time) {
+			learner.pauseStartTime, learner.fullRates = counters.time, counters.computeRatesSince(learner.queue.start)
 			learner.link.state.pauseEndTime.Store(int64(counters.time + maxPauseDuration))
 		}
 	}
@@ -220,30 +196,21 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 
 // lowerLimits ends a pause that has removed the delay.
 func (learner *LinkLearner) lowerLimits(counters linkCounters) {
-	drainedRates := counters.computeRatesSince(learner.queue)
+	// Written bytes may have left the sockets only during the pause.
+	learner.fullRates[Outbound] = counters.computeRatesSince(learner.queue.start)[Outbound]
 	for direction := range directionCount {
-		if float64(learner.queueDelays[direction]) < minDelayShare*float64(learner.queueDelays[Inbound]+learner.queueDelays[Outbound]) ||
-			learner.fullRates[direction] < minBytesPerSecond/2 {
+		if !learner.queue.isInDirection(direction) || learner.fullRates[direction] < minBytesPerSecond/2 {
 			continue
 		}
 		capacity := learner.fullRates[direction]
-		if direction == Outbound {
-			// Written bytes may have left the sockets only during the pause.
-			capacity = drainedRates[Outbound]
-		}
 		for index := 1; index < len(learner.recentRates); index++ {
 			// A single interval may have filled or emptied the sockets' buffers.
 			capacity = max(capacity, min(learner.recentRates[index-1][direction], learner.recentRates[index][direction]))
 		}
 		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
-		if previous := float64(limit.Load()); previous > 0 {
-			capacity = min(capacity, previous)
-		}
-		limit.Store(int64(max(capacityShare*capacity, minBytesPerSecond)))
-		learner.growths[direction] = limitGrowth{}
+		limit.Store(int64(learner.estimates[direction].lowerLimit(float64(limit.Load()), capacity, learner.queue.start.time, counters.time)))
 		saturationCounts.WithLabelValues((InboundLink + Resource(direction)).String()).Inc()
 	}
-	learner.recentRates, learner.pauseStartTime, learner.isBusy = nil, 0, true
-	learner.interval = counters
+	learner.interval, learner.recentRates, learner.pauseStartTime, learner.isBusy = counters, nil, 0, true
 	learner.link.state.pauseEndTime.Store(0)
 }

@@ -36,20 +36,43 @@ const (
 	initialGrowth = 0.04
 	// maxLearnedBytesPerSecond is the rate above which a learned limit is removed.
 	maxLearnedBytesPerSecond = 10e9
+	minBytesPerSecond        = 1 << 20
+	// A resource that is full again within maxRelapseDelay has less capacity than estimated.
+	maxRelapseDelay = 150 * time.Millisecond
 )
 
-// limitGrowth raises a learned limit, since the capacity may have risen or been underestimated. The growth starts slowly and
-// accelerates. So the limit passes a correct estimate rarely and with a small excess, but soon leaves a wrong one.
-type limitGrowth struct {
-	// limitedDuration is for how long the limit has delayed bulk work since it was last lowered.
-	limitedDuration time.Duration
+// capacityEstimate derives a limit from the rates at which a resource was full. A limit of 0 is none.
+type capacityEstimate struct {
+	bytesPerSecond float64
+	// lowerTime is that of the last lowerLimit. limitedDuration is for how long the limit has delayed bulk work since it last fell.
+	lowerTime, limitedDuration time.Duration
+}
+
+// lowerLimit returns the limit after the resource was full from startTime until now, at fullBytesPerSecond.
+//
+// A stall with another cause can make that rate too low. So the estimate is the greatest such rate, unless the
+// resource was full again as soon as the limit that followed from it applied.
+func (estimate *capacityEstimate) lowerLimit(limit, fullBytesPerSecond float64, startTime, now time.Duration) float64 {
+	if limit > 0 {
+		fullBytesPerSecond = min(fullBytesPerSecond, limit)
+	}
+	if startTime-estimate.lowerTime < maxRelapseDelay {
+		estimate.bytesPerSecond = 0
+	}
+	estimate.bytesPerSecond, estimate.lowerTime = max(estimate.bytesPerSecond, fullBytesPerSecond), now
+	lowered := max(capacityShare*estimate.bytesPerSecond, minBytesPerSecond)
+	if limit > 0 && lowered >= limit {
+		return limit
+	}
+	estimate.limitedDuration = 0
+	return lowered
 }
 
 // raiseLimit returns the limit after it has delayed bulk work for elapsed more. The growth rate doubles every doublingDuration.
-// A result of 0 removes the limit.
-func (growth *limitGrowth) raiseLimit(bytesPerSecond float64, elapsed, doublingDuration time.Duration) float64 {
-	growth.limitedDuration += elapsed
-	doublingCount := float64(growth.limitedDuration) / float64(doublingDuration)
+// So the limit passes a correct estimate rarely and with a small excess, but soon leaves one that is too low.
+func (estimate *capacityEstimate) raiseLimit(bytesPerSecond float64, elapsed, doublingDuration time.Duration) float64 {
+	estimate.limitedDuration += elapsed
+	doublingCount := float64(estimate.limitedDuration) / float64(doublingDuration)
 	bytesPerSecond *= 1 + min(initialGrowth*math.Exp2(doublingCount)*float64(elapsed)/float64(doublingDuration), 1)
 	if bytesPerSecond > maxLearnedBytesPerSecond {
 		return 0

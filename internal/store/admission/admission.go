@@ -34,6 +34,8 @@ const (
 	idleQueryShare, busyQueryShare = 0.9, 0.25
 	// The foreground p99 covers about bulklimit.UpdateInterval/(1-latencyRetention).
 	latencyRetention = 0.75
+	// Requests are traffic if they follow others within maxTrafficGapCount update intervals. A job's plan makes a single burst of them.
+	maxTrafficGapCount = 8
 	// bottleneckIntervalCount is the number of update intervals that Statistics.Bottleneck covers.
 	bottleneckIntervalCount = 4
 )
@@ -61,6 +63,8 @@ type Controller struct {
 	runtime    concurrency.Runtime
 	limits     *bulklimit.Limits
 	statistics atomic.Pointer[Statistics]
+	// idleIntervalCount is the number of update intervals since the last one with a request.
+	idleIntervalCount int
 }
 
 // NewController returns a controller that admits everything until Run.
@@ -72,6 +76,7 @@ func NewController(runtime concurrency.Runtime, limits *bulklimit.Limits) *Contr
 	}
 	limits.Cores.MaxWait = bulklimit.MaxStoreWait
 	controller := &Controller{SlotLimit: limits.Cores, Maintenance: newLimit(), Queries: newLimit(), Deletions: newLimit(), runtime: runtime, limits: limits}
+	controller.idleIntervalCount = maxTrafficGapCount
 	controller.statistics.Store(&Statistics{BuildShare: 1})
 	return controller
 }
@@ -100,7 +105,10 @@ func (controller *Controller) Run(ctx context.Context) {
 
 func (controller *Controller) resizeLimits(requestCount uint32) {
 	threadCount := float64(controller.limits.GetThreadCount())
-	coreShare, hasTraffic := controller.limits.UpdateTraffic(requestCount > 0)
+	coreShare, hasTraffic := controller.limits.UpdateTraffic(requestCount > 0 && controller.idleIntervalCount < maxTrafficGapCount)
+	if controller.idleIntervalCount++; requestCount > 0 {
+		controller.idleIntervalCount = 0
+	}
 	threads.SetYielding(hasTraffic)
 	setSlotCount := func(limit *bulklimit.SlotLimit, isLimited bool, slotCount float64) {
 		if !isLimited {
