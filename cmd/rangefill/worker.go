@@ -28,6 +28,7 @@ func newWorkerCommand() *cobra.Command {
 	flags.IntVar(&options.MaxMergeWidth, "merge-width", 0, "most runs that one merge reads (default: from the table)")
 	flags.IntVar(&options.RunCopyCount, "run-copies", 2, "2 = two copies of each sorted run; 1 = one unsynced copy, whose rows are scanned again if its store dies")
 	flags.IntVar(&options.StripeCount, "run-stripes", 0, "files into which each sorted run is cut (default: half the square root of the number of stores)")
+	flags.BoolVar(&options.AvoidsLocalScans, "no-local-scans", false, "divide scans by keys, not by the hosts of the replicas, even if workers run on the stores' hosts")
 	flags.StringVar(&options.ForwardingMode, "forward-uploads", "auto", "send a file to one store, which forwards its other copies: always, never, or auto = if the stores' hosts outnumber the workers")
 	return command
 }

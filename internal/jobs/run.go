@@ -67,6 +67,8 @@ type Options struct {
 	RunCopyCount int
 	// StripeCount is the number of stripes per run. 0 = derived from the stores and the runs' size.
 	StripeCount int
+	// AvoidsLocalScans divides a scan by keys even if workers run on the stores' hosts (journal/workers-beside-stores.md).
+	AvoidsLocalScans bool
 	// ForwardingMode is a worker.ForwardingMode, or empty for worker.ForwardAuto.
 	ForwardingMode string
 }
@@ -106,6 +108,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err != nil {
 		return err
 	}
+	registration.Host, _, _ = net.SplitHostPort(environment.Config.AdvertiseAddress)
 	rowcodec.SetDocumentBudget(int64(options.MemoryBytes / documentBudgetDivisor))
 	reserveBytes := int64(options.MemoryBytes / heapReserveDivisor)
 	defer node.ReserveHeap(reserveBytes)()
@@ -138,7 +141,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 		BulkLimits: cpu.limits, ForwardingMode: worker.ForwardingMode(options.ForwardingMode),
 		Kinds: MakeKinds(sizing.Options{
 			CheckpointRowLimit: options.CheckpointRowLimit, SubtaskRowCount: options.SubtaskRowCount, MaxMergeWidth: options.MaxMergeWidth, RunCopyCount: options.RunCopyCount,
-			StripeCount: options.StripeCount,
+			StripeCount: options.StripeCount, AvoidsScanGroups: options.AvoidsLocalScans,
 		}),
 	})
 	return nil

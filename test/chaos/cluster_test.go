@@ -58,7 +58,7 @@ func getBinaryPath(t *testing.T) string {
 // 100,000 rows in 20 ranges.
 type clusterOptions struct {
 	storeCount, workerCount, zoneCount int
-	gatewayCount                       int
+	gatewayCount, hostCount            int
 	rowCount, rangeCount, rowBytes     int
 	seed                               uint64
 	leaseTTL                           time.Duration
@@ -92,7 +92,7 @@ func startCluster(t *testing.T, options clusterOptions) *testCluster {
 	local, err := localcluster.Start(ctx, localcluster.Config{
 		Directory: t.TempDir(), BinaryPath: getBinaryPath(t), CoreCount: 4, IsAttached: true,
 		StoreCount: cmp.Or(options.storeCount, 3), WorkerCount: cmp.Or(options.workerCount, 2), GatewayCount: cmp.Or(options.gatewayCount, 2), ZoneCount: options.zoneCount,
-		LeaseTTL: cmp.Or(options.leaseTTL, defaultLeaseTTL), Environment: options.environment,
+		HostCount: options.hostCount, LeaseTTL: cmp.Or(options.leaseTTL, defaultLeaseTTL), Environment: options.environment,
 		Flags: map[node.Role][]string{node.RoleMeta: options.metaFlags, node.RoleStore: options.storeFlags, node.RoleWorker: options.workerFlags},
 	})
 	require.NoError(t, err)

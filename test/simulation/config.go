@@ -29,6 +29,8 @@ type Config struct {
 	SlotCount  uint32
 	SlotBytes  uint64
 	Sizing     sizing.Options
+	// HasSharedHosts shows the workers a host per store, and puts worker i on the host of store i.
+	HasSharedHosts bool
 
 	Workload
 	// FaultDuration is also the least duration of the workload.
@@ -212,7 +214,7 @@ func NewConfig(seed uint64) Config {
 	config.LostResolveProbability = chooseProbability(0, 0.3)
 	config.ForwardProbability, config.AbandonmentProbability = chooseProbability(0, 0.8), chooseProbability(0, 0.3)
 	config.StagesCommits = seed%3 != 0
-	config.Sizing.StripeCount = int(seed % 4)
+	config.Sizing.StripeCount, config.HasSharedHosts = int(seed%4), seed%5 < 2
 	if config.MaxPayloadBytes > 1000 {
 		config.RowCount, config.MaxFlushInterval = min(config.RowCount, 30), 2*time.Second
 	}

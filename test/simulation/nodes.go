@@ -133,23 +133,42 @@ func (world *world) runWorker(index int, node *nodeProcess) {
 		forwardingMode = worker.ForwardAlways
 	}
 	jobs.RunNode(node.context, jobs.NodeConfig{
-		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta}, Stores: briefStoreLister{node.meta}, ForwardingMode: forwardingMode,
+		Runtime: node.process, Metadata: node.metadata, KV: node.kv, Cluster: workerCluster{node.meta, world}, Stores: briefStoreLister{node.meta, world}, ForwardingMode: forwardingMode,
 		Logger: node.logger, Kinds: jobs.MakeKinds(config.Sizing), LeaseTTL: leaseTTL,
-		Registration: &pb.WorkerRegistration{Name: node.name, SlotCount: config.SlotCount, SlotBytes: config.SlotBytes},
+		Registration: &pb.WorkerRegistration{Name: node.name, SlotCount: config.SlotCount, SlotBytes: config.SlotBytes, Host: fmt.Sprint("store-", index+1)},
 	})
 }
 
 // workerCluster implements owner.Cluster.
-type workerCluster struct{ *metaclient.Client }
+type workerCluster struct {
+	*metaclient.Client
+	world *world
+}
+
+// assignHosts applies Config.HasSharedHosts. Only the placement of work and files uses the addresses of this list.
+func (world *world) assignHosts(stores []*pb.StoreStatus) (assigned []*pb.StoreStatus) {
+	if !world.config.HasSharedHosts {
+		return stores
+	}
+	for _, status := range stores {
+		status = status.CloneVT()
+		status.Store.Address, assigned = strings.Replace(status.Store.Address, ":", "-", 1)+":1", append(assigned, status)
+	}
+	return assigned
+}
 
 func (cluster workerCluster) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
 	response, err := cluster.Client.ListStores(ctx)
-	return response.GetStores(), err
+	return cluster.world.assignHosts(response.GetStores()), err
 }
 
 // briefStoreLister implements worker.StoreLister.
-type briefStoreLister struct{ meta *metaclient.Client }
+type briefStoreLister struct {
+	meta  *metaclient.Client
+	world *world
+}
 
 func (lister briefStoreLister) ListStores(ctx context.Context) ([]*pb.StoreStatus, error) {
-	return lister.meta.ListStoresBriefly(ctx)
+	stores, err := lister.meta.ListStoresBriefly(ctx)
+	return lister.world.assignHosts(stores), err
 }

@@ -22,9 +22,6 @@ var ConditionalRetention = Feature{Name: "the retention of an expired schema lea
 // CombinedIndexChanges are the jobs that drop several indexes or replace some. An earlier owner would run only a part of one.
 var CombinedIndexChanges = Feature{Name: "DROP INDEX together with another clause", MinVersion: 6}
 
-// AbandonedIndexes is pb.Index.IsAbandoned.
-var AbandonedIndexes = Feature{Name: "an index that writes ignore during its drop", MinVersion: 6}
-
 // ShardedKeys is the shard_count of a table or an index, and the report of appends in pb.RangeLoad.
 var ShardedKeys = Feature{Name: "a sharded key", MinVersion: 6}
 
@@ -46,12 +43,12 @@ var RetainedSnapshots = Feature{Name: "AS OF or a table's retention", MinVersion
 // ImportJob is pb.JobKind_JOB_KIND_IMPORT.
 var ImportJob = Feature{Name: "an import", MinVersion: 6}
 
-// ScanConfirmations is pb.BulkClient.DescribeLeaderships and pb.RangeSpan.Confirmation.
-var ScanConfirmations = Feature{Name: "a scan that followers confirm in batches", MinVersion: 6}
-
 // WriteRates covers pb.StoreStatistics.PeakWriteBytesPerSecond, without which no job has pb.JobPlan.EstimatedWriteSeconds
 // or pb.Subtask.LastRunBytes.
 var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 6}
+
+// ScanGroups is pb.Job.ScanGroupCount. An earlier worker would take a position for a row key.
+var ScanGroups = Feature{Name: "a scan that is divided by the hosts of the replicas", MinVersion: 8}
 
 // DeferredIngestSubtasks is a job that scans before it has ingest subtasks. An earlier owner would take its ingest for finished.
 var DeferredIngestSubtasks = Feature{Name: "a scan that precedes the ingest subtasks", MinVersion: 8}
@@ -61,6 +58,9 @@ var CoarseRuns = Feature{Name: "a run with coarse slices", MinVersion: 6}
 
 // GroupFields is the opposite of segment.Writer.OmitsGroupFields.
 var GroupFields = Feature{Name: "a segment file whose long columns can be scanned one by one", MinVersion: 8}
+
+// KeyFilters is segment.Writer.AllowsKeyFilter.
+var KeyFilters = Feature{Name: "a segment file with a key filter", MinVersion: 6}
 
 // UploadConnections is rpc.UploadProtocol.
 var UploadConnections = Feature{Name: "an upload connection", MinVersion: 6}

@@ -31,6 +31,8 @@ type storeHealth struct {
 	mutex         sync.Mutex
 	suspects      map[uint64]suspectStore
 	batchCounts   map[uint64]int
+	// isStoreLocal may be nil.
+	isStoreLocal func(storeID uint64) bool
 	// rangeFailureUptimes has, by range id, the first failed attempt since the last successful one.
 	rangeFailureUptimes map[uint64]time.Duration
 }
@@ -119,13 +121,16 @@ func (route route) isScannedByLeader() bool {
 }
 
 func (health *storeHealth) selectVoterLocked(descriptor *pb.RangeDescriptor, state *retryState) uint64 {
-	const avoidedCost, suspectCost, learnerCost = 1 << 20, 1 << 21, 1 << 22
+	const remoteCost, avoidedCost, suspectCost, learnerCost = 1 << 10, 1 << 20, 1 << 21, 1 << 22
 	var bestStoreID uint64
 	var bestCost int
 	offset := int(health.runtime.Uint64() % uint64(len(descriptor.Replicas)))
 	for index := range descriptor.Replicas {
 		replica := descriptor.Replicas[(offset+index)%len(descriptor.Replicas)]
 		cost := health.batchCounts[replica.StoreId]
+		if health.isStoreLocal != nil && !health.isStoreLocal(replica.StoreId) {
+			cost += remoteCost
+		}
 		if state.failureCount > immediateRetryLimit {
 			// Load no longer matters: choose at random so that every replica is tried.
 			cost = 0

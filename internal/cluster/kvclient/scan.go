@@ -32,7 +32,9 @@ var ErrStopScan = errors.New("scan stopped")
 
 // ScanOptions describes a projection scan.
 type ScanOptions struct {
-	Span      *pb.Span
+	Span *pb.Span
+	// Parts, if set, are the ascending, disjoint and non-empty parts of Span that are read. The rest counts as having no row.
+	Parts     []*pb.Span
 	Timestamp uint64
 	// FieldIndexes are the tuple fields to return beside the key.
 	FieldIndexes []uint32
@@ -56,7 +58,12 @@ type ScanOptions struct {
 func (client *Client) ScanBlocks(ctx context.Context, options ScanOptions, onChunk func(*pb.ScanChunk) error) (reachedKey []byte, err error) {
 	scan := &blockScan{
 		client: client, options: options, onChunk: onChunk, condition: concurrency.NewCondition(client.runtime),
-		reachedKey: options.Span.StartKey, remainingRowCount: options.RowLimit, rangeCountLimit: 1, startTime: client.runtime.Now(),
+		parts: options.Parts, remainingRowCount: options.RowLimit, rangeCountLimit: 1, startTime: client.runtime.Now(),
+	}
+	if scan.reachedKey = options.Span.StartKey; len(scan.parts) == 0 {
+		scan.parts = []*pb.Span{options.Span}
+	} else {
+		scan.advanceTo(scan.reachedKey)
 	}
 	if options.RowLimit == 0 {
 		scan.remainingRowCount = math.MaxUint64
@@ -80,6 +87,8 @@ type blockScan struct {
 	remainingRowCount uint64
 	rangeCountLimit   int
 	startTime         time.Time
+	// parts end above reachedKey.
+	parts []*pb.Span
 	// smallRoutes and confirmations belong to the current window.
 	smallRoutes   []route
 	confirmations *scanConfirmations
@@ -98,6 +107,21 @@ type blockScan struct {
 	windowErr     error
 }
 
+// advanceTo sets reachedKey to the first key from key on that is in a part, or else to the end of the span.
+func (scan *blockScan) advanceTo(key []byte) {
+	for len(scan.parts) > 0 && bytes.Compare(scan.parts[0].EndKey, key) <= 0 {
+		scan.parts = scan.parts[1:]
+	}
+	switch {
+	case len(scan.parts) == 0:
+		scan.reachedKey = scan.options.Span.EndKey
+	case scan.parts[0].ContainsKey(key):
+		scan.reachedKey = key
+	default:
+		scan.reachedKey = scan.parts[0].StartKey
+	}
+}
+
 // hasRunFor reports whether factor times the scan's Duration has passed, or the clock has jumped backwards.
 func (scan *blockScan) hasRunFor(factor float64) bool {
 	return scan.options.Duration > 0 && !isRecent(scan.client.runtime.Now(), scan.startTime, time.Duration(factor*float64(scan.options.Duration)))
@@ -114,26 +138,33 @@ func (scan *blockScan) resizeWindow(rangeCount int, duration time.Duration) {
 
 // selectWindow returns the next ranges that are expected to hold no more rows than are needed,
 // because rows requested beyond the limit are served and then discarded.
-func (scan *blockScan) selectWindow(ctx context.Context) (window *pb.Span, wholeRangeCount int, err error) {
-	window = &pb.Span{StartKey: scan.reachedKey, EndKey: scan.reachedKey}
+func (scan *blockScan) selectWindow(ctx context.Context) (window []*pb.Span, wholeRangeCount int, err error) {
+	if len(scan.parts) > 1 {
+		scan.client.prefetchStartRoutes(ctx, scan.parts)
+	}
 	scan.smallRoutes = scan.smallRoutes[:0]
 	var expectedRowCount uint64
-	for rangeCount := 0; rangeCount < scan.rangeCountLimit && bytes.Compare(window.EndKey, scan.options.Span.EndKey) < 0; rangeCount++ {
-		current, err := scan.client.locateRange(ctx, routingKey{key: window.EndKey, prefetchEndKey: scan.options.Span.EndKey}, spanLookupLimit)
+	for nextKey, parts := scan.reachedKey, scan.parts; len(window) < scan.rangeCountLimit && len(parts) > 0; {
+		current, err := scan.client.locateRange(ctx, routingKey{key: nextKey, prefetchEndKey: parts[0].EndKey}, spanLookupLimit)
 		if err != nil {
 			return nil, 0, err
 		}
 		expectedRowCount += max(current.rowCount, scan.rangeRowCount)
-		if rangeCount > 0 && expectedRowCount > min(scan.remainingRowCount, windowRowCount) {
+		if len(window) > 0 && expectedRowCount > min(scan.remainingRowCount, windowRowCount) {
 			break
 		}
-		if bytes.Equal(current.startKey, window.EndKey) {
+		if bytes.Equal(current.startKey, nextKey) {
 			wholeRangeCount++
 		}
 		if current.isScannedByLeader() {
 			scan.smallRoutes = append(scan.smallRoutes, current)
 		}
-		window.EndKey = current.clipSpan(scan.options.Span).EndKey
+		span := current.clipSpan(&pb.Span{StartKey: nextKey, EndKey: parts[0].EndKey})
+		if window, nextKey = append(window, span), span.EndKey; bytes.Equal(nextKey, parts[0].EndKey) {
+			if parts = parts[1:]; len(parts) > 0 {
+				nextKey = parts[0].StartKey
+			}
+		}
 	}
 	return window, wholeRangeCount, nil
 }
@@ -154,7 +185,7 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 	windowContext, cancel := context.WithCancel(ctx)
 	scan.client.runtime.Go(func() {
 		err := scan.client.RunOnRanges(windowContext, RangeOperation{
-			Spans: []*pb.Span{window}, IsFollowerAllowed: true, MaxPieceCount: maxWindowRangeCount,
+			Spans: window, IsFollowerAllowed: true, MaxPieceCount: maxWindowRangeCount,
 			// A stream that waits for buffer space must never keep the next chunk's stream from starting.
 			Parallelism: math.MaxInt,
 			HandleBatch: func(ctx context.Context, batch Batch) error { return scan.receiveBatch(ctx, batch, rowLimit) },
@@ -171,14 +202,14 @@ func (scan *blockScan) readWindow(ctx context.Context) error {
 		_ = scan.condition.WaitUntil(context.WithoutCancel(ctx), func() bool { return scan.isWindowDone })
 	}()
 	// A part of a range says nothing about the size of the next ranges.
-	if err = scan.deliverChunks(ctx, window); wholeRangeCount > 0 {
+	if err = scan.deliverChunks(ctx, window[len(window)-1].EndKey); wholeRangeCount > 0 {
 		scan.resizeWindow(wholeRangeCount, scan.client.runtime.Now().Sub(startTime))
 	}
 	return err
 }
 
-func (scan *blockScan) deliverChunks(ctx context.Context, window *pb.Span) error {
-	for !bytes.Equal(scan.reachedKey, window.EndKey) {
+func (scan *blockScan) deliverChunks(ctx context.Context, windowEndKey []byte) error {
+	for bytes.Compare(scan.reachedKey, windowEndKey) < 0 {
 		chunk, err := scan.waitForChunk(ctx)
 		if err != nil {
 			return err
@@ -195,7 +226,7 @@ func (scan *blockScan) deliverChunks(ctx context.Context, window *pb.Span) error
 		getCounters(ctx).TransferredMessageCount.Add(1)
 		scan.condition.Lock()
 		delete(scan.chunks, string(scan.reachedKey))
-		scan.reachedKey = endKey
+		scan.advanceTo(endKey)
 		scan.bufferedBytes -= sizeBytes
 		scan.condition.Broadcast()
 		scan.condition.Unlock()

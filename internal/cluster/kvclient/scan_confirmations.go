@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -31,8 +30,7 @@ type rangeEpoch struct{ rangeID, epoch uint64 }
 // confirmLeaders sends one request per follower store. A failure only leaves ranges unconfirmed.
 func (client *Client) confirmLeaders(ctx context.Context, routes []route) *scanConfirmations {
 	confirmations := &scanConfirmations{}
-	// Delete the test of the gate with clusterversion.Oldest.
-	if len(routes) < minConfirmedRangeCount || !client.Gate.IsEnabled(clusterversion.ScanConfirmations) {
+	if len(routes) < minConfirmedRangeCount {
 		return confirmations
 	}
 	requests, uptime := map[uint64]*pb.DescribeLeadershipsRequest{}, client.runtime.GetUptime()

@@ -32,9 +32,9 @@ func SelectInteriorKeys(sortedKeys [][]byte, span *pb.Span) [][]byte {
 	return sortedKeys[first:max(first, end)]
 }
 
-// AddSubtasks stores the subtasks, and activates them in one transaction with the job's update.
-func (driver *Driver) AddSubtasks(ctx context.Context, subtasks []*pb.Subtask, update func(next *pb.Job)) error {
-	lastPage, err := driver.WritePages(ctx, driver.numberSubtasks(subtasks))
+// AddSubtasks stores the subtasks and their inputs, and activates them in one transaction with the job's update.
+func (driver *Driver) AddSubtasks(ctx context.Context, subtasks []*pb.Subtask, update func(next *pb.Job), inputs ...metakv.Operation) error {
+	lastPage, err := driver.WritePages(ctx, append(driver.numberSubtasks(subtasks), inputs...))
 	if err != nil {
 		return err
 	}

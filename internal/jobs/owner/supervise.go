@@ -115,8 +115,9 @@ func countIdleSlots(state *queue.State) (count int) {
 			}
 		}
 	}
+	plan := state.GetOnlyPlan()
 	for _, worker := range state.ListWorkers() {
-		count += int(worker.CountSlots(slotBytes))
+		count += int(plan.LimitSlots(worker, worker.CountSlots(slotBytes)))
 	}
 	return count
 }

@@ -81,6 +81,9 @@ type claimState struct {
 	maxScanRowCount uint64
 	runCount        int
 	badCopies       map[runCopy]bool
+	// groupSpans, unless nil, are those of the scan group groupIndex.
+	groupSpans []*pb.Span
+	groupIndex uint32
 }
 
 // execution is one attempt at a subtask.

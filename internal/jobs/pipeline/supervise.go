@@ -17,32 +17,47 @@ import (
 // StartSubtasks writes the first subtasks, and moves the job to JOB_STEP_BACKFILL, or to JOB_STEP_SEAL
 // if sourceSpan is empty. Every ingested record gets barrierTimestamp.
 func StartSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, barrierTimestamp uint64) error {
-	return startBoundedSubtasks(ctx, driver, sourceSpan, nil, barrierTimestamp)
+	return divideScan(driver, sourceSpan).startSubtasks(ctx, driver, barrierTimestamp)
 }
 
-func startBoundedSubtasks(ctx context.Context, driver *owner.Driver, sourceSpan *pb.Span, shardEndKeys [][]byte, barrierTimestamp uint64) error {
-	if sourceSpan.IsEmpty() {
+// scanDivision holds the scan subtasks of a job, their inputs, and the fields of its record that describe them.
+type scanDivision struct {
+	sourceSpan   *pb.Span
+	shardEndKeys [][]byte
+	groupCount   uint32
+	subtasks     []*pb.Subtask
+	inputs       []metakv.Operation
+}
+
+func divideScan(driver *owner.Driver, sourceSpan *pb.Span) *scanDivision {
+	return &scanDivision{sourceSpan: sourceSpan, subtasks: owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, sourceSpan, driver.Plan.ScanKeys, 1)}
+}
+
+func (scan *scanDivision) startSubtasks(ctx context.Context, driver *owner.Driver, barrierTimestamp uint64) error {
+	if scan.sourceSpan.IsEmpty() {
 		// No ingest subtask has ever existed, so the base of the targets is empty already.
 		next := driver.Job.CloneVT()
-		next.Step, next.BarrierTimestamp, next.SourceSpan = pb.JobStep_JOB_STEP_SEAL, barrierTimestamp, sourceSpan
+		next.Step, next.BarrierTimestamp, next.SourceSpan = pb.JobStep_JOB_STEP_SEAL, barrierTimestamp, scan.sourceSpan
 		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "there are no rows to scan")
 		return driver.WriteJob(ctx, next, nil)
 	}
-	subtasks := owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, sourceSpan, driver.Plan.ScanKeys, 1)
-	scanCount := len(subtasks)
+	subtasks, ingestCount := scan.subtasks, len(MakeTargetSubtasks(driver, pb.SubtaskKind_SUBTASK_KIND_INGEST, driver.Plan.ListKeyspaceIDs()))
 	// Ingest subtasks that need transactions of their own are written while the scan runs.
-	ingests := makeIngestSubtasks(driver)
-	if scanCount+len(ingests) <= owner.MaxPageOperationCount || !driver.KV.Gate.IsEnabled(clusterversion.DeferredIngestSubtasks) {
-		subtasks = append(subtasks, ingests...)
+	if len(subtasks)+ingestCount <= owner.MaxPageOperationCount || !driver.KV.Gate.IsEnabled(clusterversion.DeferredIngestSubtasks) {
+		ingests, err := makeIngestSubtasks(ctx, driver)
+		if err != nil {
+			return err
+		}
+		subtasks = slices.Concat(subtasks, ingests)
 	}
 	return driver.AddSubtasks(ctx, subtasks, func(next *pb.Job) {
-		next.Step, next.BarrierTimestamp, next.SourceSpan, next.ShardEndKeys = pb.JobStep_JOB_STEP_BACKFILL, barrierTimestamp, sourceSpan, shardEndKeys
-		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "scan started with %d scan and %d ingest subtasks", scanCount, len(ingests))
-	})
-}
-
-func makeIngestSubtasks(driver *owner.Driver) []*pb.Subtask {
-	return MakeTargetSubtasks(driver, pb.SubtaskKind_SUBTASK_KIND_INGEST, driver.Plan.ListKeyspaceIDs())
+		next.Step, next.BarrierTimestamp = pb.JobStep_JOB_STEP_BACKFILL, barrierTimestamp
+		next.SourceSpan, next.ShardEndKeys, next.ScanGroupCount = scan.sourceSpan, scan.shardEndKeys, scan.groupCount
+		queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "scan started with %d scan and %d ingest subtasks", len(scan.subtasks), ingestCount)
+		if scan.groupCount > 0 {
+			queue.AddJobEvent(next, driver.Runtime.Now(), "phase", "the scan subtasks are grouped by the hosts of their replicas")
+		}
+	}, scan.inputs...)
 }
 
 // MakeTargetSubtasks cuts target keyspaces into subtasks of whole partitions.
@@ -84,7 +99,11 @@ func SuperviseSubtasks(ctx context.Context, driver *owner.Driver, bisectScan own
 		return err
 	}
 	if !slices.ContainsFunc(current.Subtasks, func(subtask queue.Subtask) bool { return subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST }) {
-		return driver.AddSubtasks(ctx, makeIngestSubtasks(driver), func(*pb.Job) {})
+		ingests, err := makeIngestSubtasks(ctx, driver)
+		if err != nil {
+			return err
+		}
+		return driver.AddSubtasks(ctx, ingests, func(*pb.Job) {})
 	}
 	if isDone {
 		return finishIngest(ctx, driver, current)
@@ -181,8 +200,9 @@ func findRunGaps(sourceSpan *pb.Span, current *owner.Snapshot) (gaps []*pb.Span)
 
 func createRescanSubtasks(ctx context.Context, driver *owner.Driver, gaps []*pb.Span) error {
 	var subtasks []*pb.Subtask
+	cutKeys := listScanCutKeys(driver)
 	for _, gap := range gaps {
-		subtasks = append(subtasks, owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, gap, driver.Plan.ScanKeys, 1)...)
+		subtasks = append(subtasks, owner.MakeSubtasks(pb.SubtaskKind_SUBTASK_KIND_SCAN, gap, cutKeys, 1)...)
 	}
 	for _, subtask := range subtasks {
 		subtask.IsRescan = true

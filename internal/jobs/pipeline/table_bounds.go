@@ -53,7 +53,12 @@ func StartTableSubtasks(ctx context.Context, driver *owner.Driver, table *pb.Tab
 			shardEndKeys[shardIndex] = endKey
 		}
 	}
-	return startBoundedSubtasks(ctx, driver, span, shardEndKeys, barrierTimestamp)
+	scan := divideScan(driver, span)
+	scan.shardEndKeys = shardEndKeys
+	if err := scan.groupByHost(ctx, driver); err != nil {
+		return err
+	}
+	return scan.startSubtasks(ctx, driver, barrierTimestamp)
 }
 
 // findEndKey returns a key from which span has no row at timestamp, or nil if it has found the whole span empty.
@@ -74,8 +79,26 @@ func findEndKey(ctx context.Context, kv *kvclient.Client, span *pb.Span, timesta
 // SuperviseTableSubtasks is SuperviseSubtasks for a TableSource.
 func SuperviseTableSubtasks(ctx context.Context, driver *owner.Driver) error {
 	return SuperviseSubtasks(ctx, driver, func(ctx context.Context, scan *pb.Subtask, minRowCount uint64) ([]byte, uint64) {
+		if driver.Job.ScanGroupCount > 0 {
+			// A group has at most the rows of a planned subtask.
+			return nil, 0
+		}
 		return sizing.BisectKeys(ctx, driver.KV, scan.GetRemainingSpan(), minRowCount)
 	})
+}
+
+// listScanParts returns the parts of the spans that are below the end keys of their shards.
+func listScanParts(spans []*pb.Span, shardEndKeys [][]byte) (parts []*pb.Span) {
+	for _, span := range spans {
+		for !span.IsEmpty() {
+			part := findNextScanSpan(span, shardEndKeys)
+			if part == nil {
+				break
+			}
+			parts, span = append(parts, part), &pb.Span{StartKey: part.EndKey, EndKey: span.EndKey}
+		}
+	}
+	return parts
 }
 
 // findNextScanSpan returns the first part of span that is below the end key of its shard, or nil.

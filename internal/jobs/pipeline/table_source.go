@@ -1,10 +1,12 @@
 package pipeline
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
 	"iter"
+	"slices"
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/encoding/block"
@@ -26,7 +28,7 @@ type RowEncoder interface {
 	AppendEntries(records *block.Vector, rows *block.Rows) error
 }
 
-// TableSource is the Source for a live table. Its positions are row keys.
+// TableSource is the Source for a live table. Its positions are row keys, or those of scan groups.
 //
 // Each read has its own timestamp, above the barrier timestamp. Any row that changed since the
 // barrier has newer versions of its records in delta, so it does not matter which version is read.
@@ -38,13 +40,29 @@ type TableSource struct {
 
 // ReadRows implements Source.
 func (source TableSource) ReadRows(ctx context.Context, span *pb.Span, rowLimit uint64, run *Run) (reachedKey []byte, err error) {
+	rowSpans, endPosition, positionPrefix := []*pb.Span{span}, span.EndKey, []byte(nil)
+	if run.task.Job.ScanGroupCount > 0 {
+		if rowSpans, endPosition, err = run.task.loadGroupSpans(ctx, span); err != nil {
+			return nil, err
+		}
+		positionPrefix = span.StartKey[:groupIndexBytes]
+	}
+	parts := listScanParts(rowSpans, run.task.Job.ShardEndKeys)
+	if len(parts) == 0 {
+		return endPosition, nil
+	}
+	if reachedKey, err = source.scanParts(ctx, parts, rowLimit, run); bytes.Equal(reachedKey, parts[len(parts)-1].EndKey) {
+		return endPosition, err
+	}
+	return slices.Concat(positionPrefix, reachedKey), err
+}
+
+// scanParts is ReadRows for ascending spans of row keys.
+func (source TableSource) scanParts(ctx context.Context, parts []*pb.Span, rowLimit uint64, run *Run) (reachedKey []byte, err error) {
 	task := run.task
 	options := kvclient.ScanOptions{
-		Span:         findNextScanSpan(span, task.Job.ShardEndKeys),
+		Span: &pb.Span{StartKey: parts[0].StartKey, EndKey: parts[len(parts)-1].EndKey}, Parts: parts,
 		FieldIndexes: source.Encoder.GetFieldIndexes(), RowLimit: min(rowLimit, cmp.Or(task.maxScanRowCount, rowLimit)), JobID: task.Job.Id,
-	}
-	if options.Span == nil {
-		return span.EndKey, nil
 	}
 	if source.ReadsOneSnapshot {
 		options.Timestamp = task.Job.BarrierTimestamp

@@ -103,6 +103,11 @@ func MakeProtectionKey(jobID uint64) string {
 // MakeInputPrefix returns the prefix of keys that a job's kind names, and that end with the job.
 func MakeInputPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", inputPrefix, jobID) }
 
+// MakeScanGroupKey returns the key of a pb.ScanGroup.
+func MakeScanGroupKey(jobID uint64, groupIndex uint32) string {
+	return fmt.Sprintf("%sscan-groups/%d", MakeInputPrefix(jobID), groupIndex)
+}
+
 // MakeWorkerKey returns the key of a worker's registration.
 func MakeWorkerKey(name string) string { return workerPrefix + name }
 

@@ -91,6 +91,19 @@ func (state *State) ListJobs() []*Job {
 	return jobs
 }
 
+// GetOnlyPlan returns the plan of the running job that has subtasks, or nil unless there is exactly one.
+func (state *State) GetOnlyPlan() *pb.JobPlan {
+	if jobs := slices.DeleteFunc(state.ListJobs(), func(job *Job) bool { return !job.HasRunningSubtasks() }); len(jobs) == 1 {
+		return jobs[0].Record.Plan
+	}
+	return nil
+}
+
+// HasRunningSubtasks reports whether the job is running and has subtasks.
+func (job *Job) HasRunningSubtasks() bool {
+	return job.Record.State == pb.JobState_JOB_STATE_RUNNING && job.Record.SubtaskCount > 0
+}
+
 // ListWorkers returns the live workers, ordered by name.
 func (state *State) ListWorkers() []*pb.WorkerRegistration {
 	return slices.SortedFunc(maps.Values(state.workers), func(left, right *pb.WorkerRegistration) int {

@@ -11,7 +11,6 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/catalog"
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/pipeline"
@@ -113,12 +112,7 @@ func (removal Removal) PublishPreviousState(ctx context.Context, driver *owner.D
 	if err := removal.BeforeVersion(ctx, driver, table.Table, next.Indexes, highestState); err != nil {
 		return err
 	}
-	// Delete with clusterversion.Oldest.
-	mustAbandon, err := driver.Catalog.IsFeatureEnabled(ctx, clusterversion.AbandonedIndexes)
-	if err != nil {
-		return err
-	}
-	switch mustAbandon = mustAbandon && !faults.IsDisabled(faults.AbandonedIndex); {
+	switch mustAbandon := !faults.IsDisabled(faults.AbandonedIndex); {
 	case highestState == pb.IndexState_INDEX_STATE_DELETE_ONLY && (isAbandoned || !mustAbandon):
 		if next, err = driver.MakeFinalRecord(ctx, removal.FinalState); err != nil {
 			return err

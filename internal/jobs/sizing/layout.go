@@ -81,6 +81,8 @@ type Options struct {
 	RunCopyCount int
 	// StripeCount is the number of stripes per run.
 	StripeCount int
+	// AvoidsScanGroups is as in pb.JobPlan.
+	AvoidsScanGroups bool
 }
 
 // Layout is the division of a job, before its targets have keyspaces.
@@ -212,7 +214,7 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	}
 	result := &Layout{Plan: &pb.JobPlan{
 		EstimatedRowCount: sample.SourceRowCount, CheckpointRowLimit: cmp.Or(options.CheckpointRowLimit, DefaultCheckpointRowLimit),
-		HasVolatileRuns: options.RunCopyCount == 1,
+		HasVolatileRuns: options.RunCopyCount == 1, AvoidsScanGroups: options.AvoidsScanGroups,
 	}}
 	plan, rowCount, indexCount := result.Plan, sample.SourceRowCount, uint64(len(sample.Records))
 	maxEncodedBytes := 1.0
@@ -227,15 +229,9 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	maxEncodedBytes += float64(sample.OmittedBytesPerRow)
 
 	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, workers)
-	var mergeSlotCount uint64
-	for _, worker := range workers {
-		result.SlotCount += worker.CountSlots(plan.ScanSlotBytes)
-		mergeSlotCount += worker.CountSlots(plan.MergeSlotBytes)
-	}
-	plan.MaxMergeWidth = uint32(getMergeWidth(plan.MergeSlotBytes))
-	if options.MaxMergeWidth > 0 {
-		plan.MaxMergeWidth = uint32(max(options.MaxMergeWidth, 2))
-	}
+	plan.MaxWorkerSlotCount = chooseMaxWorkerSlotCount(plan, workers)
+	result.SlotCount = countSlots(plan, workers, plan.ScanSlotBytes)
+	mergeSlotCount := countSlots(plan, workers, plan.MergeSlotBytes)
 
 	// A scan subtask preferably yields one run, and a partition's slices preferably fit in memory.
 	runRowCount, _ := GetRunCapacity(plan.ScanSlotBytes, plan)
@@ -258,9 +254,16 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	}
 	rowCount, plan.EstimatedRowCount, result.sourceBytes = sample.SourceRowCount, sample.SourceRowCount, sample.SourceBytes
 	runRowCount = max(min(rowCount/scanCount, runRowCount, plan.CheckpointRowLimit), 1)
+	scanWeights := makeScanWeights(scanCount, result.SlotCount)
+	// Spare memory gives the merge width a margin, since a slow scan writes several runs per subtask.
+	plan.MergeSlotBytes = max(plan.MergeSlotBytes, min(2*uint64(len(scanWeights))*slotBytesPerMergedRun, getSpareSlotBytes(plan, workers)))
+	plan.MaxMergeWidth = uint32(getMergeWidth(plan.MergeSlotBytes))
+	if options.MaxMergeWidth > 0 {
+		plan.MaxMergeWidth = uint32(max(options.MaxMergeWidth, 2))
+	}
 	result.NeedsCombine = rowCount/runRowCount > uint64(plan.MaxMergeWidth)
 	result.Sample, result.projectedBytesPerRow = sample, sample.ReadBytesPerRow
-	result.ScanKeys = chooseWeightedCutKeys(sample.Positions, makeScanWeights(scanCount, result.SlotCount))
+	result.ScanKeys = chooseWeightedCutKeys(sample.Positions, scanWeights)
 	for _, sorted := range sample.Records {
 		suffixes := chooseCutKeys(sorted, partitionCount)
 		for position, key := range suffixes {

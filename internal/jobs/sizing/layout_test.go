@@ -94,13 +94,16 @@ func (table *syntheticTable) SampleRows(_ context.Context, _ uint64, request *pb
 }
 
 func computeSyntheticLayout(t *testing.T, synthetic *syntheticTable, workerCount int) *Layout {
+	return computeLayoutForWorkers(t, synthetic, slices.Repeat([]*pb.WorkerRegistration{{SlotCount: 12, SlotBytes: 64 << 20}}, workerCount))
+}
+
+func computeLayoutForWorkers(t *testing.T, synthetic *syntheticTable, workers []*pb.WorkerRegistration) *Layout {
 	table := &pb.Table{KeyspaceId: tableKeyspaceID, PrimaryKey: []*pb.KeyPart{{}}}
 	for _, name := range []string{"id", "customer_id"} {
 		column, err := rowcodec.MakeColumn(name, "bigint unsigned", false)
 		require.NoError(t, err)
 		table.Columns = append(table.Columns, column)
 	}
-	workers := slices.Repeat([]*pb.WorkerRegistration{{SlotCount: 12, SlotBytes: 64 << 20}}, workerCount)
 	indexes := []*pb.Index{{Parts: []*pb.KeyPart{{ColumnIndex: 1}}}}
 	result, err := ComputeLayout(t.Context(), &TableSampler{KV: kvclient.New(concurrency.System, synthetic), Table: table, Indexes: indexes}, workers, Options{}, 0)
 	require.NoError(t, err)
@@ -127,6 +130,18 @@ func TestLayoutOfTwelveBillionRowsIsBounded(t *testing.T) {
 	require.True(t, slices.IsSortedFunc(suffixes, bytes.Compare))
 	hotPartitionCount, _ := slices.BinarySearchFunc(suffixes, rowcodec.AppendUnsigned(nil, 1), bytes.Compare)
 	require.InDelta(t, 0.4, float64(hotPartitionCount)/float64(len(suffixes)), 0.02)
+}
+
+func TestWorkersBesideStoresDoNotMultiplyTheSlices(t *testing.T) {
+	// These have 4 GiB each, and 4 or 8 cores.
+	workers := slices.Repeat([]*pb.WorkerRegistration{{SlotCount: 12, SlotBytes: 256 << 20}}, 60)
+	table, countSlices := newSyntheticTable(40_000, 300_000), func(layout *Layout) int { return len(layout.ScanKeys) * len(layout.PartitionSuffixes[0]) }
+	separate := computeLayoutForWorkers(t, table, workers)
+	shared := computeLayoutForWorkers(t, table, append(workers, slices.Repeat([]*pb.WorkerRegistration{{SlotCount: 24, SlotBytes: 134 << 20}}, 150)...))
+	require.Zero(t, separate.Plan.MaxWorkerSlotCount)
+	require.GreaterOrEqual(t, shared.SlotCount, 2*separate.SlotCount)
+	require.Less(t, countSlices(shared), 3*countSlices(separate)/2)
+	require.Less(t, len(shared.ScanKeys), 3*int(shared.Plan.MaxMergeWidth)/4, "runs of slow checkpoints would need a second level")
 }
 
 func TestLayoutOfSmallTableHasOneSubtaskPerPhase(t *testing.T) {

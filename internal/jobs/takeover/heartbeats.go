@@ -11,6 +11,9 @@ const (
 	// The interval grows with the number of workers, which bounds the write rate in etcd.
 	minHeartbeatInterval       = 200 * time.Millisecond
 	heartbeatIntervalPerWorker = 10 * time.Millisecond
+	// Above steadyHeartbeatInterval it grows more slowly, because a dead worker delays every job by several intervals.
+	steadyHeartbeatInterval       = 600 * time.Millisecond
+	minHeartbeatIntervalPerWorker = 2 * time.Millisecond
 	// MinMissedLimit is the number of heartbeats that a worker may miss under its first lease.
 	MinMissedLimit = 5
 	// toleranceDuration is the life of a lease after which a worker's earlier losses are forgotten.
@@ -19,7 +22,8 @@ const (
 
 // GetHeartbeatInterval returns the time between two heartbeats of a worker.
 func GetHeartbeatInterval(workerCount int) time.Duration {
-	return max(time.Duration(workerCount)*heartbeatIntervalPerWorker, minHeartbeatInterval)
+	count := time.Duration(workerCount)
+	return max(min(count*heartbeatIntervalPerWorker, steadyHeartbeatInterval), count*minHeartbeatIntervalPerWorker, minHeartbeatInterval)
 }
 
 // GetNextMissedLimit returns how many heartbeats a worker may miss after it has lost a lease that lasted

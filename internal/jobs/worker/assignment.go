@@ -39,6 +39,10 @@ type clusterLoad struct {
 	subtaskCount   int
 	claimCount     int
 	claimsByWorker map[string]int
+	// onlyPlan is queue.State.GetOnlyPlan.
+	onlyPlan *pb.JobPlan
+	// claimLimits holds, by name, the slots that slow workers use near the end of a phase.
+	claimLimits map[string]int
 	// jobs holds the running jobs, oldest first.
 	jobs []*jobLoad
 }
@@ -50,9 +54,17 @@ type jobLoad struct {
 	claimable []queue.Subtask
 }
 
-// getSlotCount returns how many claims a worker may hold when it claims a subtask of the kind.
+// getClaimLimit returns how many claims a worker may hold when it claims a subtask of the kind.
+func (load *clusterLoad) getClaimLimit(registration *pb.WorkerRegistration, kind pb.SubtaskKind) int {
+	if limit, isSlow := load.claimLimits[registration.Name]; isSlow {
+		return limit
+	}
+	return load.getSlotCount(registration, kind)
+}
+
+// getSlotCount returns how many claims a worker may keep while it executes a subtask of the kind.
 func (load *clusterLoad) getSlotCount(registration *pb.WorkerRegistration, kind pb.SubtaskKind) int {
-	slotCount := registration.CountSlots(load.slotBytes)
+	slotCount := load.onlyPlan.LimitSlots(registration, registration.CountSlots(load.slotBytes))
 	if registration.IsSlotCountFixed {
 		return int(slotCount)
 	}
@@ -69,10 +81,10 @@ func (load *clusterLoad) getCheckpointInterval() time.Duration {
 
 // updateLoad recomputes the load and this worker's share of the row limit.
 func (worker *worker) updateLoad(state *queue.State) {
-	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, claimsByWorker: map[string]int{}}
+	load := clusterLoad{workers: state.ListWorkers(), rowLimit: state.RowLimit, claimsByWorker: map[string]int{}, onlyPlan: state.GetOnlyPlan()}
 	ownClaimCounts, claimCounts := map[pb.SubtaskKind]int{}, map[pb.SubtaskKind]int{}
 	for _, job := range state.ListJobs() {
-		if job.Record.State != pb.JobState_JOB_STATE_RUNNING || job.Record.SubtaskCount == 0 {
+		if !job.HasRunningSubtasks() {
 			continue
 		}
 		current, isReadyToIngest := &jobLoad{job: job}, job.IsReadyToIngest()
@@ -101,6 +113,7 @@ func (worker *worker) updateLoad(state *queue.State) {
 		load.claimCount += current.claimCount
 		load.jobs = append(load.jobs, current)
 	}
+	load.claimLimits = load.limitSlowWorkers()
 	worker.load = load
 	for kind, limiter := range worker.limiters {
 		limiter.setShare(worker.Runtime.Now(), load.rowLimit, ownClaimCounts[kind], claimCounts[kind])
@@ -136,7 +149,7 @@ func (worker *worker) selectClaims(state *queue.State) (requests []*claimRequest
 	for {
 		jobs = slices.DeleteFunc(jobs, func(job *candidateJob) bool {
 			return len(job.candidates) == 0 || len(job.request.subtasks) == maxClaimsPerRequest || job.request.recordBytes >= maxClaimRequestBytes ||
-				usedSlotCount >= worker.load.getSlotCount(worker.Registration, job.candidates[0].Record.Kind)
+				usedSlotCount >= worker.load.getClaimLimit(worker.Registration, job.candidates[0].Record.Kind)
 		})
 		if len(jobs) == 0 {
 			return requests, hasDeferredSubtask
@@ -162,10 +175,21 @@ func (worker *worker) selectClaims(state *queue.State) (requests []*claimRequest
 	}
 }
 
+// findAssignee returns the subtask's preferred worker if that is registered, and otherwise worker (id mod worker count).
+func (load *clusterLoad) findAssignee(record *pb.Subtask) *pb.WorkerRegistration {
+	if record.PreferredWorker != "" {
+		index, isFound := slices.BinarySearchFunc(load.workers, record.PreferredWorker, func(other *pb.WorkerRegistration, name string) int { return cmp.Compare(other.Name, name) })
+		if isFound {
+			return load.workers[index]
+		}
+	}
+	return load.workers[record.Id%uint64(len(load.workers))]
+}
+
 // listCandidates returns the subtasks of a job that this worker may claim, best first.
 //
 // All workers derive the same assignment from the queue, so they rarely request the same subtask. A
-// subtask is assigned to worker (id mod worker count) if that one has a free slot, and otherwise to
+// subtask is assigned to the worker of findAssignee if that one has a free slot, and otherwise to
 // one of those that have.
 func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSince map[subtaskID]time.Time) (candidates []queue.Subtask, hasDeferred bool) {
 	load, name, now := &worker.load, worker.Registration.Name, worker.Runtime.Now()
@@ -173,11 +197,11 @@ func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSin
 		return nil, false
 	}
 	kind := job.claimable[0].Record.Kind
-	if usedSlotCount >= load.getSlotCount(worker.Registration, kind) {
+	if usedSlotCount >= load.getClaimLimit(worker.Registration, kind) {
 		return nil, false
 	}
 	hasFreeSlot := func(other *pb.WorkerRegistration) bool {
-		return other.Name == name || load.claimsByWorker[other.Name] < load.getSlotCount(other, kind)
+		return other.Name == name || load.claimsByWorker[other.Name] < load.getClaimLimit(other, kind)
 	}
 	idleWorkers := slices.DeleteFunc(slices.Clone(load.workers), func(other *pb.WorkerRegistration) bool { return !hasFreeSlot(other) })
 	var foreign []queue.Subtask
@@ -187,7 +211,7 @@ func (worker *worker) listCandidates(job *jobLoad, usedSlotCount int, pendingSin
 		if worker.requestedClaims[id] {
 			continue
 		}
-		assignee := load.workers[record.Id%uint64(len(load.workers))]
+		assignee := load.findAssignee(record)
 		isOwn := assignee.Name == name
 		if !hasFreeSlot(assignee) && len(idleWorkers) > 0 {
 			assignee = idleWorkers[record.Id/uint64(len(load.workers))%uint64(len(idleWorkers))]

@@ -128,6 +128,9 @@ func (task *Execution) commitSubtask(ctx context.Context, shouldRelease bool, wo
 		next.Counters.StaleEpochRejectionCount += staleEpochCount
 		next.WriteId = worker.Runtime.Uint64()
 		operations := slices.Clone(work.Operations)
+		if next.IsDone() {
+			next.PreferredWorker, next.FinishingWorker = "", worker.Registration.Name
+		}
 		if isReleased = shouldRelease || next.IsDone(); isReleased {
 			next.Worker = ""
 			operations = append(operations, metakv.Delete(task.Claim.Key))

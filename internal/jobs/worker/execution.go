@@ -9,6 +9,7 @@ import (
 
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/jobs/locality"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -30,7 +31,7 @@ var (
 	ErrDefect = errors.New("internal error")
 )
 
-// Execution is the work under one claim. The fields above Subtask are constant.
+// Execution is the work under one claim. The fields above Subtask are constant while a Kind uses it.
 type Execution struct {
 	*Config
 	Job   *pb.Job
@@ -47,6 +48,9 @@ type Execution struct {
 	kind                    pb.SubtaskKind
 	slot                    *slot
 
+	// SharedHost is the worker's host if that had a live store when the claim started, and other stores had other hosts.
+	SharedHost string
+	topology   *locality.Topology
 	// Subtask is the last committed record, written at modRevision.
 	Subtask     *pb.Subtask
 	modRevision int64
@@ -94,6 +98,7 @@ func (task *Execution) run() {
 	ctx, worker := task.context, task.worker
 	logger := worker.Logger.With("job_id", task.id.jobID, "subtask_id", task.id.subtaskID, "fencing_token", task.Claim.FencingToken)
 	defer task.reportRejections()
+	task.readTopology(ctx)
 	task.resizeTransferLimits(ctx)
 	var backoff concurrency.Backoff
 	for {
@@ -118,6 +123,20 @@ func (task *Execution) run() {
 			return
 		}
 		logger.Warn("retrying subtask from its last checkpoint", "error", err)
+	}
+}
+
+// readTopology also makes the worker's scans prefer the stores on its host.
+func (task *Execution) readTopology(ctx context.Context) {
+	// After a failure, the list is empty.
+	stores, _ := task.Stores.ListStores(ctx)
+	task.Mirror.Lock()
+	workers := task.worker.load.workers
+	task.Mirror.Unlock()
+	topology, host := locality.NewTopology(stores, workers), task.Registration.Host
+	if task.topology = topology; topology.IsSharedHost(host) {
+		task.SharedHost = host
+		task.KV.SetLocalStores(func(storeID uint64) bool { return topology.GetSharedHost(storeID) == host })
 	}
 }
 

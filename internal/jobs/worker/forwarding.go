@@ -30,16 +30,14 @@ func (task *Execution) ShouldForwardUploads(ctx context.Context) bool {
 		return mode == ForwardAlways
 	}
 	storeHostCount, workerCount := task.countStoreHostsAndWorkers(ctx)
-	return storeHostCount > workerCount
+	return task.SharedHost == "" && storeHostCount > workerCount
 }
 
+// countStoreHostsAndWorkers counts only the workers that have links of their own.
 func (task *Execution) countStoreHostsAndWorkers(ctx context.Context) (storeHostCount, workerCount int) {
 	// After a failure, the list is empty.
 	stores, _ := task.Stores.ListStores(ctx)
-	storeHostCount = countHosts(stores)
-	task.Mirror.Lock()
-	defer task.Mirror.Unlock()
-	return storeHostCount, max(len(task.worker.load.workers), 1)
+	return countHosts(stores), max(task.topology.CountRemoteWorkers(), 1)
 }
 
 func countHosts(stores []*pb.StoreStatus) int {

@@ -48,6 +48,8 @@ type Config struct {
 	MetaCount, StoreCount, WorkerCount, GatewayCount int
 	// ZoneCount spreads the nodes of each role over zone-1 to zone-N. 0 = no zones.
 	ZoneCount int
+	// HostCount spreads the stores and the workers over the addresses 127.0.0.1 to 127.0.0.N, which count as machines. 0 = 1.
+	HostCount int
 	LeaseTTL  time.Duration
 	// Flags are appended to the command line of every node of a role.
 	Flags map[node.Role][]string
@@ -166,6 +168,7 @@ func (cluster *Cluster) applyConfig(manifest *manifest, config Config) error {
 	}
 	manifest.LeaseTTL = cmp.Or(config.LeaseTTL, manifest.LeaseTTL, node.DefaultLeaseTTL)
 	manifest.ZoneCount = cmp.Or(config.ZoneCount, manifest.ZoneCount)
+	manifest.HostCount = cmp.Or(config.HostCount, manifest.HostCount)
 	manifest.CoreCount = cmp.Or(config.CoreCount, manifest.CoreCount)
 	if config.Flags != nil {
 		manifest.Flags = config.Flags

@@ -24,6 +24,7 @@ const (
 type manifest struct {
 	LeaseTTL  time.Duration          `json:"lease_ttl_ns"`
 	ZoneCount int                    `json:"zone_count"`
+	HostCount int                    `json:"host_count,omitempty"`
 	CoreCount int                    `json:"core_count"`
 	Flags     map[node.Role][]string `json:"flags"`
 	// LastNumbers holds the highest node number per role, so that names are never reused.
@@ -106,6 +107,9 @@ func (cluster *Cluster) appendNodes(manifest *manifest, role node.Role, zone str
 		member := Node{
 			Name: fmt.Sprintf("%s-%d", role, number), Role: role, Zone: zone,
 			Address: formatAddress(firstPort), HTTPAddress: formatAddress(firstPort + 1),
+		}
+		if manifest.HostCount > 1 && (role == node.RoleStore || role == node.RoleWorker) {
+			member.Address = fmt.Sprintf("127.0.0.%d:%d", 1+(number-1)%manifest.HostCount, firstPort)
 		}
 		if zone == "" && manifest.ZoneCount > 0 {
 			member.Zone = manifest.findEmptiestZone(role)

@@ -77,3 +77,11 @@ func (worker *WorkerRegistration) CountSlots(slotBytes uint64) uint64 {
 	}
 	return uint64(worker.SlotCount)
 }
+
+// LimitSlots returns how many of a worker's slotCount slots the job uses if it is the only one.
+func (plan *JobPlan) LimitSlots(worker *WorkerRegistration, slotCount uint64) uint64 {
+	if limit := plan.GetMaxWorkerSlotCount(); limit > 0 && !worker.IsSlotCountFixed {
+		return min(slotCount, uint64(limit))
+	}
+	return slotCount
+}

@@ -569,9 +569,13 @@ type JobPlan struct {
 	// RunPart.partitions_per_slice of the runs that scans write from now on.
 	PartitionsPerSlice uint32 `protobuf:"varint,60,opt,name=partitions_per_slice,json=partitionsPerSlice,proto3" json:"partitions_per_slice,omitempty"`
 	// The number of parts into which a scan cuts a run that is not coarse. 0 = 1.
-	StripeCount   uint32 `protobuf:"varint,61,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	StripeCount uint32 `protobuf:"varint,61,opt,name=stripe_count,json=stripeCount,proto3" json:"stripe_count,omitempty"`
+	// If set, a worker that derives its number of slots uses at most this many while no other job runs.
+	MaxWorkerSlotCount uint32 `protobuf:"varint,62,opt,name=max_worker_slot_count,json=maxWorkerSlotCount,proto3" json:"max_worker_slot_count,omitempty"`
+	// If set, the scan of a table is divided by keys even if workers run on the stores' hosts.
+	AvoidsScanGroups bool `protobuf:"varint,63,opt,name=avoids_scan_groups,json=avoidsScanGroups,proto3" json:"avoids_scan_groups,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -730,6 +734,20 @@ func (x *JobPlan) GetStripeCount() uint32 {
 	return 0
 }
 
+func (x *JobPlan) GetMaxWorkerSlotCount() uint32 {
+	if x != nil {
+		return x.MaxWorkerSlotCount
+	}
+	return 0
+}
+
+func (x *JobPlan) GetAvoidsScanGroups() bool {
+	if x != nil {
+		return x.AvoidsScanGroups
+	}
+	return false
+}
+
 // PlanPage holds the next keys of the plan's two ascending lists.
 type PlanPage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -785,6 +803,52 @@ func (x *PlanPage) GetScanKeys() [][]byte {
 	return nil
 }
 
+// ScanGroup holds the spans of a table that one scan subtask reads, mostly from one host.
+type ScanGroup struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Encoded blocks (package block) with the start and the end key of each span, ascending.
+	KeyBlocks     [][]byte `protobuf:"bytes,1,rep,name=key_blocks,json=keyBlocks,proto3" json:"key_blocks,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ScanGroup) Reset() {
+	*x = ScanGroup{}
+	mi := &file_job_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ScanGroup) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ScanGroup) ProtoMessage() {}
+
+func (x *ScanGroup) ProtoReflect() protoreflect.Message {
+	mi := &file_job_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ScanGroup.ProtoReflect.Descriptor instead.
+func (*ScanGroup) Descriptor() ([]byte, []int) {
+	return file_job_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ScanGroup) GetKeyBlocks() [][]byte {
+	if x != nil {
+		return x.KeyBlocks
+	}
+	return nil
+}
+
 // JobCounters are summed over subtasks.
 type JobCounters struct {
 	state                    protoimpl.MessageState `protogen:"open.v1"`
@@ -804,7 +868,7 @@ type JobCounters struct {
 
 func (x *JobCounters) Reset() {
 	*x = JobCounters{}
-	mi := &file_job_proto_msgTypes[4]
+	mi := &file_job_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -816,7 +880,7 @@ func (x *JobCounters) String() string {
 func (*JobCounters) ProtoMessage() {}
 
 func (x *JobCounters) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[4]
+	mi := &file_job_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -829,7 +893,7 @@ func (x *JobCounters) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JobCounters.ProtoReflect.Descriptor instead.
 func (*JobCounters) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{4}
+	return file_job_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *JobCounters) GetScannedRowCount() uint64 {
@@ -910,6 +974,8 @@ type Job struct {
 	SourceSpan *Span `protobuf:"bytes,12,opt,name=source_span,json=sourceSpan,proto3" json:"source_span,omitempty"`
 	// For each shard of a sharded table, a key from which the shard had no row at barrier_timestamp.
 	ShardEndKeys [][]byte `protobuf:"bytes,55,rep,name=shard_end_keys,json=shardEndKeys,proto3" json:"shard_end_keys,omitempty"`
+	// If set, a position of the table is the index of a ScanGroup in 4 bytes, followed by a row key.
+	ScanGroupCount uint32 `protobuf:"varint,56,opt,name=scan_group_count,json=scanGroupCount,proto3" json:"scan_group_count,omitempty"`
 	// Subtasks with an id from 1 to subtask_count are active. Others belong to an unfinished write.
 	SubtaskCount uint64 `protobuf:"varint,13,opt,name=subtask_count,json=subtaskCount,proto3" json:"subtask_count,omitempty"`
 	// The owner resumes such a job once there is space.
@@ -953,7 +1019,7 @@ type Job struct {
 
 func (x *Job) Reset() {
 	*x = Job{}
-	mi := &file_job_proto_msgTypes[5]
+	mi := &file_job_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -965,7 +1031,7 @@ func (x *Job) String() string {
 func (*Job) ProtoMessage() {}
 
 func (x *Job) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[5]
+	mi := &file_job_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -978,7 +1044,7 @@ func (x *Job) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Job.ProtoReflect.Descriptor instead.
 func (*Job) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{5}
+	return file_job_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Job) GetId() uint64 {
@@ -1070,6 +1136,13 @@ func (x *Job) GetShardEndKeys() [][]byte {
 		return x.ShardEndKeys
 	}
 	return nil
+}
+
+func (x *Job) GetScanGroupCount() uint32 {
+	if x != nil {
+		return x.ScanGroupCount
+	}
+	return 0
 }
 
 func (x *Job) GetSubtaskCount() uint64 {
@@ -1331,13 +1404,17 @@ type Subtask struct {
 	// The holders of the most recently revoked claims, oldest first and without repetitions.
 	RevokedWorkers []string      `protobuf:"bytes,21,rep,name=revoked_workers,json=revokedWorkers,proto3" json:"revoked_workers,omitempty"`
 	ImportResult   *ImportResult `protobuf:"bytes,30,opt,name=import_result,json=importResult,proto3" json:"import_result,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The worker that may claim the subtask first. Only for speed.
+	PreferredWorker string `protobuf:"bytes,61,opt,name=preferred_worker,json=preferredWorker,proto3" json:"preferred_worker,omitempty"`
+	// The worker that committed the last checkpoint of a subtask that is done. Only for speed.
+	FinishingWorker string `protobuf:"bytes,62,opt,name=finishing_worker,json=finishingWorker,proto3" json:"finishing_worker,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *Subtask) Reset() {
 	*x = Subtask{}
-	mi := &file_job_proto_msgTypes[6]
+	mi := &file_job_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1349,7 +1426,7 @@ func (x *Subtask) String() string {
 func (*Subtask) ProtoMessage() {}
 
 func (x *Subtask) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[6]
+	mi := &file_job_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1362,7 +1439,7 @@ func (x *Subtask) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Subtask.ProtoReflect.Descriptor instead.
 func (*Subtask) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{6}
+	return file_job_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Subtask) GetId() uint64 {
@@ -1512,6 +1589,20 @@ func (x *Subtask) GetImportResult() *ImportResult {
 	return nil
 }
 
+func (x *Subtask) GetPreferredWorker() string {
+	if x != nil {
+		return x.PreferredWorker
+	}
+	return ""
+}
+
+func (x *Subtask) GetFinishingWorker() string {
+	if x != nil {
+		return x.FinishingWorker
+	}
+	return ""
+}
+
 // RunPart is a run file (package sortrun) with the partitions [first_partition, end_partition).
 type RunPart struct {
 	state          protoimpl.MessageState `protogen:"open.v1"`
@@ -1530,7 +1621,7 @@ type RunPart struct {
 
 func (x *RunPart) Reset() {
 	*x = RunPart{}
-	mi := &file_job_proto_msgTypes[7]
+	mi := &file_job_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1542,7 +1633,7 @@ func (x *RunPart) String() string {
 func (*RunPart) ProtoMessage() {}
 
 func (x *RunPart) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[7]
+	mi := &file_job_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1555,7 +1646,7 @@ func (x *RunPart) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RunPart.ProtoReflect.Descriptor instead.
 func (*RunPart) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{7}
+	return file_job_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *RunPart) GetFileName() string {
@@ -1618,7 +1709,7 @@ type Run struct {
 
 func (x *Run) Reset() {
 	*x = Run{}
-	mi := &file_job_proto_msgTypes[8]
+	mi := &file_job_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1630,7 +1721,7 @@ func (x *Run) String() string {
 func (*Run) ProtoMessage() {}
 
 func (x *Run) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[8]
+	mi := &file_job_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1643,7 +1734,7 @@ func (x *Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Run.ProtoReflect.Descriptor instead.
 func (*Run) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{8}
+	return file_job_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Run) GetSpan() *Span {
@@ -1674,13 +1765,15 @@ type WorkerRegistration struct {
 	CheckpointRowLimit uint64 `protobuf:"varint,6,opt,name=checkpoint_row_limit,json=checkpointRowLimit,proto3" json:"checkpoint_row_limit,omitempty"`
 	SubtaskRowCount    uint64 `protobuf:"varint,7,opt,name=subtask_row_count,json=subtaskRowCount,proto3" json:"subtask_row_count,omitempty"`
 	MaxMergeWidth      uint32 `protobuf:"varint,8,opt,name=max_merge_width,json=maxMergeWidth,proto3" json:"max_merge_width,omitempty"`
-	unknownFields      protoimpl.UnknownFields
-	sizeCache          protoimpl.SizeCache
+	// The host of the worker's advertised address.
+	Host          string `protobuf:"bytes,9,opt,name=host,proto3" json:"host,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *WorkerRegistration) Reset() {
 	*x = WorkerRegistration{}
-	mi := &file_job_proto_msgTypes[9]
+	mi := &file_job_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1785,7 @@ func (x *WorkerRegistration) String() string {
 func (*WorkerRegistration) ProtoMessage() {}
 
 func (x *WorkerRegistration) ProtoReflect() protoreflect.Message {
-	mi := &file_job_proto_msgTypes[9]
+	mi := &file_job_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1798,7 @@ func (x *WorkerRegistration) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WorkerRegistration.ProtoReflect.Descriptor instead.
 func (*WorkerRegistration) Descriptor() ([]byte, []int) {
-	return file_job_proto_rawDescGZIP(), []int{9}
+	return file_job_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *WorkerRegistration) GetName() string {
@@ -1764,6 +1857,13 @@ func (x *WorkerRegistration) GetMaxMergeWidth() uint32 {
 	return 0
 }
 
+func (x *WorkerRegistration) GetHost() string {
+	if x != nil {
+		return x.Host
+	}
+	return ""
+}
+
 var File_job_proto protoreflect.FileDescriptor
 
 const file_job_proto_rawDesc = "" +
@@ -1778,7 +1878,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\xa6\x06\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\x87\a\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1799,10 +1899,15 @@ const file_job_proto_rawDesc = "" +
 	"\ftarget_count\x18\x17 \x01(\rR\vtargetCount\x126\n" +
 	"\x17estimated_write_seconds\x18) \x01(\x02R\x15estimatedWriteSeconds\x120\n" +
 	"\x14partitions_per_slice\x18< \x01(\rR\x12partitionsPerSlice\x12!\n" +
-	"\fstripe_count\x18= \x01(\rR\vstripeCount\"N\n" +
+	"\fstripe_count\x18= \x01(\rR\vstripeCount\x121\n" +
+	"\x15max_worker_slot_count\x18> \x01(\rR\x12maxWorkerSlotCount\x12,\n" +
+	"\x12avoids_scan_groups\x18? \x01(\bR\x10avoidsScanGroups\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
-	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"\xb0\x03\n" +
+	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"*\n" +
+	"\tScanGroup\x12\x1d\n" +
+	"\n" +
+	"key_blocks\x18\x01 \x03(\fR\tkeyBlocks\"\xb0\x03\n" +
 	"\vJobCounters\x12*\n" +
 	"\x11scanned_row_count\x18\x01 \x01(\x04R\x0fscannedRowCount\x120\n" +
 	"\x14ingested_entry_count\x18\x02 \x01(\x04R\x12ingestedEntryCount\x122\n" +
@@ -1811,7 +1916,7 @@ const file_job_proto_rawDesc = "" +
 	"\x1bstale_token_rejection_count\x18\x05 \x01(\x04R\x18staleTokenRejectionCount\x12)\n" +
 	"\x10checkpoint_count\x18\x06 \x01(\x04R\x0fcheckpointCount\x126\n" +
 	"\x17interrupted_claim_count\x18\a \x01(\x04R\x15interruptedClaimCount\x12.\n" +
-	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\xe5\f\n" +
+	"\x13rescanned_row_count\x18\b \x01(\x04R\x11rescannedRowCount\"\x8f\r\n" +
 	"\x03Job\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12\x1d\n" +
 	"\n" +
@@ -1829,7 +1934,8 @@ const file_job_proto_rawDesc = "" +
 	"\x11barrier_timestamp\x18\v \x01(\x04R\x10barrierTimestamp\x120\n" +
 	"\vsource_span\x18\f \x01(\v2\x0f.rangefill.SpanR\n" +
 	"sourceSpan\x12$\n" +
-	"\x0eshard_end_keys\x187 \x03(\fR\fshardEndKeys\x12#\n" +
+	"\x0eshard_end_keys\x187 \x03(\fR\fshardEndKeys\x12(\n" +
+	"\x10scan_group_count\x188 \x01(\rR\x0escanGroupCount\x12#\n" +
 	"\rsubtask_count\x18\r \x01(\x04R\fsubtaskCount\x122\n" +
 	"\x16is_paused_by_full_disk\x18\x0e \x01(\bR\x12isPausedByFullDisk\x12\x1f\n" +
 	"\vwait_reason\x18\x0f \x01(\tR\n" +
@@ -1854,7 +1960,7 @@ const file_job_proto_rawDesc = "" +
 	"\x10switch_timestamp\x18G \x01(\x04R\x0fswitchTimestamp\x121\n" +
 	"\x14validation_timestamp\x18H \x01(\x04R\x13validationTimestamp\x12-\n" +
 	"\x12readable_timestamp\x18I \x01(\x04R\x11readableTimestampB\t\n" +
-	"\adetails\"\xba\a\n" +
+	"\adetails\"\x90\b\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1878,7 +1984,9 @@ const file_job_proto_rawDesc = "" +
 	"!last_checkpoint_unix_microseconds\x18\x13 \x01(\x03R\x1elastCheckpointUnixMicroseconds\x12)\n" +
 	"\x10revocation_count\x18\x14 \x01(\rR\x0frevocationCount\x12'\n" +
 	"\x0frevoked_workers\x18\x15 \x03(\tR\x0erevokedWorkers\x12<\n" +
-	"\rimport_result\x18\x1e \x01(\v2\x17.rangefill.ImportResultR\fimportResultJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\rimport_result\x18\x1e \x01(\v2\x17.rangefill.ImportResultR\fimportResult\x12)\n" +
+	"\x10preferred_worker\x18= \x01(\tR\x0fpreferredWorker\x12)\n" +
+	"\x10finishing_worker\x18> \x01(\tR\x0ffinishingWorkerJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xfe\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +
@@ -1891,7 +1999,7 @@ const file_job_proto_rawDesc = "" +
 	"\x14partitions_per_slice\x18\a \x01(\rR\x12partitionsPerSlice\"T\n" +
 	"\x03Run\x12#\n" +
 	"\x04span\x18\x01 \x01(\v2\x0f.rangefill.SpanR\x04span\x12(\n" +
-	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\xc1\x02\n" +
+	"\x05parts\x18\x02 \x03(\v2\x12.rangefill.RunPartR\x05parts\"\xd5\x02\n" +
 	"\x12WorkerRegistration\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x1d\n" +
 	"\n" +
@@ -1902,7 +2010,8 @@ const file_job_proto_rawDesc = "" +
 	"\x0erun_copy_count\x18\x05 \x01(\rR\frunCopyCount\x120\n" +
 	"\x14checkpoint_row_limit\x18\x06 \x01(\x04R\x12checkpointRowLimit\x12*\n" +
 	"\x11subtask_row_count\x18\a \x01(\x04R\x0fsubtaskRowCount\x12&\n" +
-	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth*\xe5\x01\n" +
+	"\x0fmax_merge_width\x18\b \x01(\rR\rmaxMergeWidth\x12\x12\n" +
+	"\x04host\x18\t \x01(\tR\x04host*\xe5\x01\n" +
 	"\aJobKind\x12\x18\n" +
 	"\x14JOB_KIND_INDEX_BUILD\x10\x00\x12\x17\n" +
 	"\x13JOB_KIND_INDEX_DROP\x10\x01\x12\x19\n" +
@@ -1980,7 +2089,7 @@ func file_job_proto_rawDescGZIP() []byte {
 }
 
 var file_job_proto_enumTypes = make([]protoimpl.EnumInfo, 5)
-var file_job_proto_msgTypes = make([]protoimpl.MessageInfo, 10)
+var file_job_proto_msgTypes = make([]protoimpl.MessageInfo, 11)
 var file_job_proto_goTypes = []any{
 	(JobKind)(0),                  // 0: rangefill.JobKind
 	(JobState)(0),                 // 1: rangefill.JobState
@@ -1991,53 +2100,54 @@ var file_job_proto_goTypes = []any{
 	(*JobEvent)(nil),              // 6: rangefill.JobEvent
 	(*JobPlan)(nil),               // 7: rangefill.JobPlan
 	(*PlanPage)(nil),              // 8: rangefill.PlanPage
-	(*JobCounters)(nil),           // 9: rangefill.JobCounters
-	(*Job)(nil),                   // 10: rangefill.Job
-	(*Subtask)(nil),               // 11: rangefill.Subtask
-	(*RunPart)(nil),               // 12: rangefill.RunPart
-	(*Run)(nil),                   // 13: rangefill.Run
-	(*WorkerRegistration)(nil),    // 14: rangefill.WorkerRegistration
-	(*Table)(nil),                 // 15: rangefill.Table
-	(*Index)(nil),                 // 16: rangefill.Index
-	(*Span)(nil),                  // 17: rangefill.Span
-	(*VerificationPass)(nil),      // 18: rangefill.VerificationPass
-	(*VerificationResult)(nil),    // 19: rangefill.VerificationResult
-	(*ImportDetails)(nil),         // 20: rangefill.ImportDetails
-	(*TableChange)(nil),           // 21: rangefill.TableChange
-	(*BackupDetails)(nil),         // 22: rangefill.BackupDetails
-	(*RestoreDetails)(nil),        // 23: rangefill.RestoreDetails
-	(*RestoreIndexesDetails)(nil), // 24: rangefill.RestoreIndexesDetails
-	(*ImportResult)(nil),          // 25: rangefill.ImportResult
+	(*ScanGroup)(nil),             // 9: rangefill.ScanGroup
+	(*JobCounters)(nil),           // 10: rangefill.JobCounters
+	(*Job)(nil),                   // 11: rangefill.Job
+	(*Subtask)(nil),               // 12: rangefill.Subtask
+	(*RunPart)(nil),               // 13: rangefill.RunPart
+	(*Run)(nil),                   // 14: rangefill.Run
+	(*WorkerRegistration)(nil),    // 15: rangefill.WorkerRegistration
+	(*Table)(nil),                 // 16: rangefill.Table
+	(*Index)(nil),                 // 17: rangefill.Index
+	(*Span)(nil),                  // 18: rangefill.Span
+	(*VerificationPass)(nil),      // 19: rangefill.VerificationPass
+	(*VerificationResult)(nil),    // 20: rangefill.VerificationResult
+	(*ImportDetails)(nil),         // 21: rangefill.ImportDetails
+	(*TableChange)(nil),           // 22: rangefill.TableChange
+	(*BackupDetails)(nil),         // 23: rangefill.BackupDetails
+	(*RestoreDetails)(nil),        // 24: rangefill.RestoreDetails
+	(*RestoreIndexesDetails)(nil), // 25: rangefill.RestoreIndexesDetails
+	(*ImportResult)(nil),          // 26: rangefill.ImportResult
 }
 var file_job_proto_depIdxs = []int32{
 	3,  // 0: rangefill.JobFailure.kind:type_name -> rangefill.FailureKind
-	15, // 1: rangefill.JobPlan.table:type_name -> rangefill.Table
-	16, // 2: rangefill.Job.indexes:type_name -> rangefill.Index
+	16, // 1: rangefill.JobPlan.table:type_name -> rangefill.Table
+	17, // 2: rangefill.Job.indexes:type_name -> rangefill.Index
 	1,  // 3: rangefill.Job.state:type_name -> rangefill.JobState
 	2,  // 4: rangefill.Job.step:type_name -> rangefill.JobStep
 	5,  // 5: rangefill.Job.failure:type_name -> rangefill.JobFailure
 	7,  // 6: rangefill.Job.plan:type_name -> rangefill.JobPlan
-	17, // 7: rangefill.Job.source_span:type_name -> rangefill.Span
-	9,  // 8: rangefill.Job.counters:type_name -> rangefill.JobCounters
+	18, // 7: rangefill.Job.source_span:type_name -> rangefill.Span
+	10, // 8: rangefill.Job.counters:type_name -> rangefill.JobCounters
 	6,  // 9: rangefill.Job.events:type_name -> rangefill.JobEvent
 	0,  // 10: rangefill.Job.kind:type_name -> rangefill.JobKind
-	18, // 11: rangefill.Job.verification_pass:type_name -> rangefill.VerificationPass
-	19, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
-	20, // 13: rangefill.Job.import:type_name -> rangefill.ImportDetails
-	21, // 14: rangefill.Job.table_change:type_name -> rangefill.TableChange
-	22, // 15: rangefill.Job.backup:type_name -> rangefill.BackupDetails
-	23, // 16: rangefill.Job.restore:type_name -> rangefill.RestoreDetails
-	24, // 17: rangefill.Job.restore_indexes:type_name -> rangefill.RestoreIndexesDetails
-	16, // 18: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
+	19, // 11: rangefill.Job.verification_pass:type_name -> rangefill.VerificationPass
+	20, // 12: rangefill.Job.verification_result:type_name -> rangefill.VerificationResult
+	21, // 13: rangefill.Job.import:type_name -> rangefill.ImportDetails
+	22, // 14: rangefill.Job.table_change:type_name -> rangefill.TableChange
+	23, // 15: rangefill.Job.backup:type_name -> rangefill.BackupDetails
+	24, // 16: rangefill.Job.restore:type_name -> rangefill.RestoreDetails
+	25, // 17: rangefill.Job.restore_indexes:type_name -> rangefill.RestoreIndexesDetails
+	17, // 18: rangefill.Job.replaced_indexes:type_name -> rangefill.Index
 	4,  // 19: rangefill.Subtask.kind:type_name -> rangefill.SubtaskKind
-	17, // 20: rangefill.Subtask.span:type_name -> rangefill.Span
-	17, // 21: rangefill.Subtask.input_span:type_name -> rangefill.Span
-	12, // 22: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
-	9,  // 23: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
+	18, // 20: rangefill.Subtask.span:type_name -> rangefill.Span
+	18, // 21: rangefill.Subtask.input_span:type_name -> rangefill.Span
+	13, // 22: rangefill.Subtask.output_parts:type_name -> rangefill.RunPart
+	10, // 23: rangefill.Subtask.counters:type_name -> rangefill.JobCounters
 	6,  // 24: rangefill.Subtask.events:type_name -> rangefill.JobEvent
-	25, // 25: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
-	17, // 26: rangefill.Run.span:type_name -> rangefill.Span
-	12, // 27: rangefill.Run.parts:type_name -> rangefill.RunPart
+	26, // 25: rangefill.Subtask.import_result:type_name -> rangefill.ImportResult
+	18, // 26: rangefill.Run.span:type_name -> rangefill.Span
+	13, // 27: rangefill.Run.parts:type_name -> rangefill.RunPart
 	28, // [28:28] is the sub-list for method output_type
 	28, // [28:28] is the sub-list for method input_type
 	28, // [28:28] is the sub-list for extension type_name
@@ -2055,7 +2165,7 @@ func file_job_proto_init() {
 	file_import_proto_init()
 	file_schema_proto_init()
 	file_verify_proto_init()
-	file_job_proto_msgTypes[5].OneofWrappers = []any{
+	file_job_proto_msgTypes[6].OneofWrappers = []any{
 		(*Job_VerificationPass)(nil),
 		(*Job_VerificationResult)(nil),
 		(*Job_Import)(nil),
@@ -2070,7 +2180,7 @@ func file_job_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_job_proto_rawDesc), len(file_job_proto_rawDesc)),
 			NumEnums:      5,
-			NumMessages:   10,
+			NumMessages:   11,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -82,6 +82,8 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.EstimatedWriteSeconds = m.EstimatedWriteSeconds
 	r.PartitionsPerSlice = m.PartitionsPerSlice
 	r.StripeCount = m.StripeCount
+	r.MaxWorkerSlotCount = m.MaxWorkerSlotCount
+	r.AvoidsScanGroups = m.AvoidsScanGroups
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -127,6 +129,31 @@ func (m *PlanPage) CloneMessageVT() proto.Message {
 	return m.CloneVT()
 }
 
+func (m *ScanGroup) CloneVT() *ScanGroup {
+	if m == nil {
+		return (*ScanGroup)(nil)
+	}
+	r := new(ScanGroup)
+	if rhs := m.KeyBlocks; rhs != nil {
+		tmpContainer := make([][]byte, len(rhs))
+		for k, v := range rhs {
+			tmpBytes := make([]byte, len(v))
+			copy(tmpBytes, v)
+			tmpContainer[k] = tmpBytes
+		}
+		r.KeyBlocks = tmpContainer
+	}
+	if len(m.unknownFields) > 0 {
+		r.unknownFields = make([]byte, len(m.unknownFields))
+		copy(r.unknownFields, m.unknownFields)
+	}
+	return r
+}
+
+func (m *ScanGroup) CloneMessageVT() proto.Message {
+	return m.CloneVT()
+}
+
 func (m *JobCounters) CloneVT() *JobCounters {
 	if m == nil {
 		return (*JobCounters)(nil)
@@ -167,6 +194,7 @@ func (m *Job) CloneVT() *Job {
 	r.Plan = m.Plan.CloneVT()
 	r.BarrierTimestamp = m.BarrierTimestamp
 	r.SourceSpan = m.SourceSpan.CloneVT()
+	r.ScanGroupCount = m.ScanGroupCount
 	r.SubtaskCount = m.SubtaskCount
 	r.IsPausedByFullDisk = m.IsPausedByFullDisk
 	r.WaitReason = m.WaitReason
@@ -309,6 +337,8 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.LastCheckpointUnixMicroseconds = m.LastCheckpointUnixMicroseconds
 	r.RevocationCount = m.RevocationCount
 	r.ImportResult = m.ImportResult.CloneVT()
+	r.PreferredWorker = m.PreferredWorker
+	r.FinishingWorker = m.FinishingWorker
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -408,6 +438,7 @@ func (m *WorkerRegistration) CloneVT() *WorkerRegistration {
 	r.CheckpointRowLimit = m.CheckpointRowLimit
 	r.SubtaskRowCount = m.SubtaskRowCount
 	r.MaxMergeWidth = m.MaxMergeWidth
+	r.Host = m.Host
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -529,6 +560,12 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 	if this.StripeCount != that.StripeCount {
 		return false
 	}
+	if this.MaxWorkerSlotCount != that.MaxWorkerSlotCount {
+		return false
+	}
+	if this.AvoidsScanGroups != that.AvoidsScanGroups {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -568,6 +605,31 @@ func (this *PlanPage) EqualVT(that *PlanPage) bool {
 
 func (this *PlanPage) EqualMessageVT(thatMsg proto.Message) bool {
 	that, ok := thatMsg.(*PlanPage)
+	if !ok {
+		return false
+	}
+	return this.EqualVT(that)
+}
+func (this *ScanGroup) EqualVT(that *ScanGroup) bool {
+	if this == that {
+		return true
+	} else if this == nil || that == nil {
+		return false
+	}
+	if len(this.KeyBlocks) != len(that.KeyBlocks) {
+		return false
+	}
+	for i, vx := range this.KeyBlocks {
+		vy := that.KeyBlocks[i]
+		if string(vx) != string(vy) {
+			return false
+		}
+	}
+	return string(this.unknownFields) == string(that.unknownFields)
+}
+
+func (this *ScanGroup) EqualMessageVT(thatMsg proto.Message) bool {
+	that, ok := thatMsg.(*ScanGroup)
 	if !ok {
 		return false
 	}
@@ -751,6 +813,9 @@ func (this *Job) EqualVT(that *Job) bool {
 		if string(vx) != string(vy) {
 			return false
 		}
+	}
+	if this.ScanGroupCount != that.ScanGroupCount {
+		return false
 	}
 	if this.SwitchTimestamp != that.SwitchTimestamp {
 		return false
@@ -1049,6 +1114,12 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 	if this.LastRunBytes != that.LastRunBytes {
 		return false
 	}
+	if this.PreferredWorker != that.PreferredWorker {
+		return false
+	}
+	if this.FinishingWorker != that.FinishingWorker {
+		return false
+	}
 	return string(this.unknownFields) == string(that.unknownFields)
 }
 
@@ -1166,6 +1237,9 @@ func (this *WorkerRegistration) EqualVT(that *WorkerRegistration) bool {
 		return false
 	}
 	if this.MaxMergeWidth != that.MaxMergeWidth {
+		return false
+	}
+	if this.Host != that.Host {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1309,6 +1383,25 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.AvoidsScanGroups {
+		i--
+		if m.AvoidsScanGroups {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
+	if m.MaxWorkerSlotCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxWorkerSlotCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf0
 	}
 	if m.StripeCount != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.StripeCount))
@@ -1480,6 +1573,48 @@ func (m *PlanPage) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	return len(dAtA) - i, nil
 }
 
+func (m *ScanGroup) MarshalVT() (dAtA []byte, err error) {
+	if m == nil {
+		return nil, nil
+	}
+	size := m.SizeVT()
+	dAtA = make([]byte, size)
+	n, err := m.MarshalToSizedBufferVT(dAtA[:size])
+	if err != nil {
+		return nil, err
+	}
+	return dAtA[:n], nil
+}
+
+func (m *ScanGroup) MarshalToVT(dAtA []byte) (int, error) {
+	size := m.SizeVT()
+	return m.MarshalToSizedBufferVT(dAtA[:size])
+}
+
+func (m *ScanGroup) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
+	if m == nil {
+		return 0, nil
+	}
+	i := len(dAtA)
+	_ = i
+	var l int
+	_ = l
+	if m.unknownFields != nil {
+		i -= len(m.unknownFields)
+		copy(dAtA[i:], m.unknownFields)
+	}
+	if len(m.KeyBlocks) > 0 {
+		for iNdEx := len(m.KeyBlocks) - 1; iNdEx >= 0; iNdEx-- {
+			i -= len(m.KeyBlocks[iNdEx])
+			copy(dAtA[i:], m.KeyBlocks[iNdEx])
+			i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.KeyBlocks[iNdEx])))
+			i--
+			dAtA[i] = 0xa
+		}
+	}
+	return len(dAtA) - i, nil
+}
+
 func (m *JobCounters) MarshalVT() (dAtA []byte, err error) {
 	if m == nil {
 		return nil, nil
@@ -1612,6 +1747,13 @@ func (m *Job) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x4
 		i--
 		dAtA[i] = 0xb8
+	}
+	if m.ScanGroupCount != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScanGroupCount))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xc0
 	}
 	if len(m.ShardEndKeys) > 0 {
 		for iNdEx := len(m.ShardEndKeys) - 1; iNdEx >= 0; iNdEx-- {
@@ -2003,6 +2145,24 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.FinishingWorker) > 0 {
+		i -= len(m.FinishingWorker)
+		copy(dAtA[i:], m.FinishingWorker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.FinishingWorker)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf2
+	}
+	if len(m.PreferredWorker) > 0 {
+		i -= len(m.PreferredWorker)
+		copy(dAtA[i:], m.PreferredWorker)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.PreferredWorker)))
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xea
+	}
 	if m.LastRunBytes != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.LastRunBytes))
 		i--
@@ -2346,6 +2506,13 @@ func (m *WorkerRegistration) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if len(m.Host) > 0 {
+		i -= len(m.Host)
+		copy(dAtA[i:], m.Host)
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(len(m.Host)))
+		i--
+		dAtA[i] = 0x4a
+	}
 	if m.MaxMergeWidth != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.MaxMergeWidth))
 		i--
@@ -2498,6 +2665,12 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.StripeCount != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.StripeCount))
 	}
+	if m.MaxWorkerSlotCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.MaxWorkerSlotCount))
+	}
+	if m.AvoidsScanGroups {
+		n += 3
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2516,6 +2689,22 @@ func (m *PlanPage) SizeVT() (n int) {
 	}
 	if len(m.ScanKeys) > 0 {
 		for _, b := range m.ScanKeys {
+			l = len(b)
+			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
+		}
+	}
+	n += len(m.unknownFields)
+	return n
+}
+
+func (m *ScanGroup) SizeVT() (n int) {
+	if m == nil {
+		return 0
+	}
+	var l int
+	_ = l
+	if len(m.KeyBlocks) > 0 {
+		for _, b := range m.KeyBlocks {
 			l = len(b)
 			n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
@@ -2659,6 +2848,9 @@ func (m *Job) SizeVT() (n int) {
 			l = len(b)
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
+	}
+	if m.ScanGroupCount != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScanGroupCount))
 	}
 	if m.SwitchTimestamp != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.SwitchTimestamp))
@@ -2841,6 +3033,14 @@ func (m *Subtask) SizeVT() (n int) {
 	if m.LastRunBytes != 0 {
 		n += 2 + protohelpers.SizeOfVarint(uint64(m.LastRunBytes))
 	}
+	l = len(m.PreferredWorker)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	l = len(m.FinishingWorker)
+	if l > 0 {
+		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -2931,6 +3131,10 @@ func (m *WorkerRegistration) SizeVT() (n int) {
 	}
 	if m.MaxMergeWidth != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.MaxMergeWidth))
+	}
+	l = len(m.Host)
+	if l > 0 {
+		n += 1 + l + protohelpers.SizeOfVarint(uint64(l))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -3564,6 +3768,45 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 62:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field MaxWorkerSlotCount", wireType)
+			}
+			m.MaxWorkerSlotCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.MaxWorkerSlotCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field AvoidsScanGroups", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.AvoidsScanGroups = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -3678,6 +3921,89 @@ func (m *PlanPage) UnmarshalVT(dAtA []byte) error {
 			}
 			m.ScanKeys = append(m.ScanKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ScanKeys[len(m.ScanKeys)-1], dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		default:
+			iNdEx = preIndex
+			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
+			if err != nil {
+				return err
+			}
+			if (skippy < 0) || (iNdEx+skippy) < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if (iNdEx + skippy) > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.unknownFields = append(m.unknownFields, dAtA[iNdEx:iNdEx+skippy]...)
+			iNdEx += skippy
+		}
+	}
+
+	if iNdEx > l {
+		return io.ErrUnexpectedEOF
+	}
+	return nil
+}
+func (m *ScanGroup) UnmarshalVT(dAtA []byte) error {
+	l := len(dAtA)
+	iNdEx := 0
+	for iNdEx < l {
+		preIndex := iNdEx
+		var wire uint64
+		for shift := uint(0); ; shift += 7 {
+			if shift >= 64 {
+				return protohelpers.ErrIntOverflow
+			}
+			if iNdEx >= l {
+				return io.ErrUnexpectedEOF
+			}
+			b := dAtA[iNdEx]
+			iNdEx++
+			wire |= uint64(b&0x7F) << shift
+			if b < 0x80 {
+				break
+			}
+		}
+		fieldNum := int32(wire >> 3)
+		wireType := int(wire & 0x7)
+		if wireType == 4 {
+			return fmt.Errorf("proto: ScanGroup: wiretype end group for non-group")
+		}
+		if fieldNum <= 0 {
+			return fmt.Errorf("proto: ScanGroup: illegal tag %d (wire type %d)", fieldNum, wire)
+		}
+		switch fieldNum {
+		case 1:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field KeyBlocks", wireType)
+			}
+			var byteLen int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				byteLen |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			if byteLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + byteLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.KeyBlocks = append(m.KeyBlocks, make([]byte, postIndex-iNdEx))
+			copy(m.KeyBlocks[len(m.KeyBlocks)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
@@ -4677,6 +5003,25 @@ func (m *Job) UnmarshalVT(dAtA []byte) error {
 			m.ShardEndKeys = append(m.ShardEndKeys, make([]byte, postIndex-iNdEx))
 			copy(m.ShardEndKeys[len(m.ShardEndKeys)-1], dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 56:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanGroupCount", wireType)
+			}
+			m.ScanGroupCount = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScanGroupCount |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field Backup", wireType)
@@ -5479,6 +5824,70 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 61:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field PreferredWorker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.PreferredWorker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
+		case 62:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field FinishingWorker", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.FinishingWorker = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
@@ -6062,6 +6471,38 @@ func (m *WorkerRegistration) UnmarshalVT(dAtA []byte) error {
 					break
 				}
 			}
+		case 9:
+			if wireType != 2 {
+				return fmt.Errorf("proto: wrong wireType = %d for field Host", wireType)
+			}
+			var stringLen uint64
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				stringLen |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			intStringLen := int(stringLen)
+			if intStringLen < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			postIndex := iNdEx + intStringLen
+			if postIndex < 0 {
+				return protohelpers.ErrInvalidLength
+			}
+			if postIndex > l {
+				return io.ErrUnexpectedEOF
+			}
+			m.Host = string(dAtA[iNdEx:postIndex])
+			iNdEx = postIndex
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
