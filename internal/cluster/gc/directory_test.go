@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -57,21 +58,39 @@ func TestLostTableDroppedDuringSweepDoesNotStopCollection(t *testing.T) {
 	})
 }
 
+const probeDuration = 100 * time.Millisecond
+
 // manyRangesTransport has one range per value of a key's first two bytes, and no locks.
 type manyRangesTransport struct {
 	emptyDirectoryTransport
+	mutex          sync.Mutex
 	probedRangeIDs []uint64
 }
 
 func (*manyRangesTransport) LookupRanges(_ context.Context, request *pb.LookupRangesRequest) (*pb.LookupRangesResponse, error) {
+	if request.SampleSeed == 0 {
+		return &pb.LookupRangesResponse{Ranges: []*pb.RangeReport{makeRangeReport(request.Span.StartKey)}}, nil
+	}
+	response := &pb.LookupRangesResponse{}
+	for index := range request.Limit {
+		startKey := append(slices.Clone(request.Span.StartKey), byte((2*index+1)<<7/request.Limit))
+		response.Ranges, response.Scales = append(response.Ranges, makeRangeReport(startKey)), append(response.Scales, 1)
+	}
+	return response, nil
+}
+
+func makeRangeReport(startKey []byte) *pb.RangeReport {
 	prefix := make([]byte, keys.PrefixLength+2)
-	copy(prefix, request.Span.StartKey)
-	span := &pb.Span{StartKey: request.Span.StartKey, EndKey: keys.MakePrefixEnd(prefix)}
+	copy(prefix, startKey)
+	span := &pb.Span{StartKey: startKey, EndKey: keys.MakePrefixEnd(prefix)}
 	descriptor := &pb.RangeDescriptor{RangeId: uint64(binary.BigEndian.Uint16(prefix[keys.PrefixLength:])), Span: span, Replicas: []*pb.Replica{{StoreId: 1}}}
-	return &pb.LookupRangesResponse{Ranges: []*pb.RangeReport{{Route: &pb.RangeRoute{Range: descriptor}}}}, nil
+	return &pb.RangeReport{Route: &pb.RangeRoute{Range: descriptor}}
 }
 
 func (transport *manyRangesTransport) ProbeLocks(_ context.Context, _ uint64, request *pb.ProbeLocksRequest) (*pb.ProbeLocksResponse, error) {
+	time.Sleep(probeDuration)
+	transport.mutex.Lock()
+	defer transport.mutex.Unlock()
 	for _, header := range request.Ranges {
 		transport.probedRangeIDs = append(transport.probedRangeIDs, header.RangeId)
 	}
@@ -80,8 +99,10 @@ func (transport *manyRangesTransport) ProbeLocks(_ context.Context, _ uint64, re
 
 func TestSweepOfSeveralPagesProbesEveryRangeOnce(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		transport := new(manyRangesTransport)
+		transport, startTime := new(manyRangesTransport), time.Now()
 		require.NoError(t, gc.ResolveKeyspaceLocks(t.Context(), kvclient.New(concurrency.System, transport), 7))
+		require.Equal(t, probeDuration, time.Since(startTime), "the regions are probed concurrently")
+		slices.Sort(transport.probedRangeIDs)
 		require.Equal(t, 1<<16, len(transport.probedRangeIDs))
 		for index, rangeID := range transport.probedRangeIDs {
 			require.EqualValues(t, index, rangeID)

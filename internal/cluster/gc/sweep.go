@@ -13,6 +13,11 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
+const (
+	minDividedRangeCount = 1024
+	regionLookupTimeout  = time.Second
+)
+
 // ResolveKeyspaceLocks returns once every lock of the keyspace that started before the call is resolved.
 // A lock that arrives later cannot be staged at a timestamp from before the call.
 func ResolveKeyspaceLocks(ctx context.Context, kv *kvclient.Client, keyspaceID uint32) error {
@@ -27,12 +32,29 @@ func ResolveKeyspaceLocks(ctx context.Context, kv *kvclient.Client, keyspaceID u
 func ResolveLocksUpTo(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, minTimestamp, maxTimestamp uint64) (_ uint64, err error) {
 	for backoff := (concurrency.Backoff{Limit: minCollectionInterval}); err == nil; err = backoff.Wait(ctx, kv.GetRuntime()) {
 		sweep := &lockSweep{kv: kv, maxTimestamp: maxTimestamp, timeout: lockScanTimeout, safePoint: maxTimestamp, pendingKeyspaces: map[uint32]bool{}}
-		group, groupContext := concurrency.NewGroup(ctx, kv.GetRuntime(), lockScanParallelism)
-		if err := errors.Join(sweep.startKeyspace(groupContext, group, keyspaceID, false), group.Wait()); err != nil || sweep.safePoint >= minTimestamp {
+		if err := sweep.resolveKeyspace(ctx, keyspaceID); err != nil || sweep.safePoint >= minTimestamp {
 			return sweep.safePoint, err
 		}
 	}
 	return 0, err
+}
+
+// resolveKeyspace sweeps the regions of a large keyspace concurrently, because a statement waits for it.
+func (sweep *lockSweep) resolveKeyspace(ctx context.Context, keyspaceID uint32) error {
+	const regionCount, scanParallelism = 16, 128
+	runtime, regions := sweep.kv.GetRuntime(), []*pb.Span{keys.MakeKeyspaceSpan(keyspaceID)}
+	// The sweep of the whole keyspace reports an error.
+	lookupContext, cancel := runtime.WithTimeout(ctx, regionLookupTimeout)
+	if page, _ := sweep.kv.CutSpanPrefix(lookupContext, regions[0], minDividedRangeCount); len(page) == minDividedRangeCount {
+		regions = sweep.kv.DivideSpan(lookupContext, regions[0], regionCount)
+	}
+	cancel()
+	scans, ctx := concurrency.NewGroup(ctx, runtime, scanParallelism)
+	probes, _ := concurrency.NewGroup(ctx, runtime, 0)
+	for _, region := range regions {
+		probes.Go(func() error { return sweep.startSpan(ctx, scans, region, false) })
+	}
+	return errors.Join(probes.Wait(), scans.Wait())
 }
 
 // lockSweep resolves the locks up to maxTimestamp and records what running transactions still need.
@@ -40,14 +62,14 @@ type lockSweep struct {
 	kv           *kvclient.Client
 	maxTimestamp uint64
 	// timeout applies to each lookup and to each range.
-	timeout    time.Duration
-	rangeCount int
+	timeout time.Duration
 	// retiredIDs are the retired keyspaces without a protection, ascending.
 	retiredIDs []uint32
 	isKeyLost  func(key []byte) bool
 
-	mutex     sync.Mutex
-	safePoint uint64
+	mutex      sync.Mutex
+	rangeCount int
+	safePoint  uint64
 	// pendingKeyspaces holds the keyspaces of the running transactions' primary keys.
 	pendingKeyspaces map[uint32]bool
 	// lostKeys are the primary keys of the locks that the sweep has skipped.
@@ -78,7 +100,12 @@ func (sweep *lockSweep) hasFailed(keyspaceID uint32) bool {
 
 // startKeyspace has group resolve the locks of one keyspace.
 func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Group, keyspaceID uint32, isPaced bool) error {
-	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && !sweep.hasFailed(keyspaceID); {
+	return sweep.startSpan(ctx, group, keys.MakeKeyspaceSpan(keyspaceID), isPaced)
+}
+
+// startSpan is startKeyspace for a part of a keyspace. It is safe for concurrent use.
+func (sweep *lockSweep) startSpan(ctx context.Context, group *concurrency.Group, span *pb.Span, isPaced bool) error {
+	for keyspaceID := keys.GetKeyspaceID(span.StartKey); !span.IsEmpty() && !sweep.hasFailed(keyspaceID); {
 		// The directory may never list a lost range again. The next sweep skips it if its table has been dropped.
 		lookupContext, cancel := sweep.kv.GetRuntime().WithTimeout(ctx, sweep.timeout)
 		page, err := sweep.kv.CutSpanPrefix(lookupContext, span, probedRangeCount)
@@ -87,7 +114,10 @@ func (sweep *lockSweep) startKeyspace(ctx context.Context, group *concurrency.Gr
 			return sweep.recordResult(keyspaceID, err)
 		}
 		span = &pb.Span{StartKey: page[len(page)-1].Span.EndKey, EndKey: span.EndKey}
-		if sweep.rangeCount += len(page); isPaced && len(page) == probedRangeCount {
+		sweep.mutex.Lock()
+		sweep.rangeCount += len(page)
+		sweep.mutex.Unlock()
+		if isPaced && len(page) == probedRangeCount {
 			// If ctx has ended, resolveSpan reports it.
 			_ = concurrency.Sleep(ctx, sweep.kv.GetRuntime(), computeSweepPause(page))
 		}

@@ -77,6 +77,18 @@ func (client *Client) EstimateSize(ctx context.Context, span *pb.Span, rangeLimi
 	return size, err
 }
 
+// DivideSpan returns at most about partCount spans that tile span, with similar numbers of rows. After a failure it returns span.
+func (client *Client) DivideSpan(ctx context.Context, span *pb.Span, partCount int) (parts []*pb.Span) {
+	drawn, _ := client.drawRanges(ctx, span, partCount)
+	startKey := span.StartKey
+	for _, estimate := range drawn {
+		if part := (&pb.Span{StartKey: startKey, EndKey: estimate.Span.StartKey}); !part.IsEmpty() && span.ContainsKey(part.EndKey) {
+			parts, startKey = append(parts, part), part.EndKey
+		}
+	}
+	return append(parts, &pb.Span{StartKey: startKey, EndKey: span.EndKey})
+}
+
 // drawRanges returns the directory's sample of span, without sizes, or nothing if it has none.
 func (client *Client) drawRanges(ctx context.Context, span *pb.Span, rangeLimit int) (parts []SpanEstimate, err error) {
 	first, isCached := client.cache.findRoute(routingKey{key: span.StartKey})
