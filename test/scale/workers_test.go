@@ -76,7 +76,7 @@ func BenchmarkJobQueue(b *testing.B) {
 			mirror = queue.NewMirror(concurrency.System, meta.KV, logger)
 			config := worker.Config{
 				Kinds: map[pb.JobKind]worker.Kind{job.Kind: fakeScan{}}, Runtime: concurrency.System, Metadata: meta.KV, Logger: logger,
-				Mirror:       mirror,
+				Mirror: mirror, Stores: emptyStoreList{},
 				Registration: &pb.WorkerRegistration{Name: "fake-" + strconv.Itoa(index), SlotCount: slotCount}, OnRegistered: registrations.Done,
 			}
 			go config.Mirror.Run(b.Context())

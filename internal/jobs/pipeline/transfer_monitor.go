@@ -5,6 +5,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -14,6 +17,10 @@ const (
 	minSlowTransferDuration = 500 * time.Millisecond
 	slowTransferCheckPeriod = 100 * time.Millisecond
 )
+
+var slowTransfersCounter = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "rangefill_worker_slow_transfers_total", Help: "Uploads and fetches of runs that were cancelled because they were much slower than their peers.",
+})
 
 // transferMonitor compares the similar transfers for which one subtask waits, and cancels those that are much slower
 // than the others. Their callers then use another store. It is safe for concurrent use.
@@ -46,6 +53,7 @@ func (monitor *transferMonitor) runTransfer(ctx context.Context, size uint64, tr
 		defer cancel()
 		for delay := minSlowTransferDuration; concurrency.Sleep(ctx, monitor.runtime, delay) == nil; delay = slowTransferCheckPeriod {
 			if monitor.isSlow(size, monitor.runtime.GetUptime()-startUptime) {
+				slowTransfersCounter.Inc()
 				return
 			}
 		}
