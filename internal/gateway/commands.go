@@ -66,6 +66,10 @@ func (connection *connection) runCommand(arguments *wire.Decoder) error {
 		connection.openSession(client)
 		connection.session.SetCurrentDatabase(database)
 		connection.writeOK()
+	case registerReplicaCommand:
+		return connection.registerReplica(arguments)
+	case binlogDumpCommand, binlogDumpGTIDCommand:
+		return connection.dumpBinlog(command, arguments)
 	case changeUserCommand:
 		connection.logIn(func() (wire.Login, error) { return connection.protocol.DecodeChangeUser(arguments) })
 	case mysql.ComQuit:

@@ -13,8 +13,10 @@ const (
 
 	formatDescriptionBytes = headerBytes + 57 + len(postHeaderLengths) + 1 + checksumBytes
 	previousGTIDsBytes     = headerBytes + 48 + checksumBytes
+	// PreviousGTIDsPosition is that of a file's second event.
+	PreviousGTIDsPosition = FirstPosition + uint32(formatDescriptionBytes)
 	// FileHeaderBytes is the position of a file's first transaction.
-	FileHeaderBytes = FirstPosition + uint32(formatDescriptionBytes) + previousGTIDsBytes
+	FileHeaderBytes = PreviousGTIDsPosition + previousGTIDsBytes
 )
 
 // postHeaderLengths has the size of the fixed part of each event type, from type 1 on.
@@ -38,7 +40,7 @@ func MakeFormatDescription(source UUID, creationTime time.Time, isRepeated bool)
 	if isRepeated {
 		return writer.sealAt(0)
 	}
-	return writer.sealAt(FirstPosition + uint32(formatDescriptionBytes))
+	return writer.sealAt(PreviousGTIDsPosition)
 }
 
 // MakePreviousGTIDs returns the second event of a file, whose first transaction has firstNumber.

@@ -32,6 +32,8 @@ type Planner struct {
 	ReadSettings      func(context.Context) (map[string]uint64, error)
 	// ReadStatus returns the values of SHOW STATUS by name.
 	ReadStatus func(ctx *sql.Context, isGlobal bool) map[string]any
+	// CorrectVariables replaces the values in the rows of SHOW VARIABLES that describe the binlog.
+	CorrectVariables func(*sql.Context, []sql.Row)
 }
 
 // Binder resolves the names of one statement.

@@ -34,6 +34,7 @@ func (listing variableListing) RowIter(ctx *sql.Context, outerRow sql.Row) (sql.
 	}
 	rows, err := sql.RowIterToRows(ctx, iterator)
 	readSettings := sync.OnceValue(func() map[string]uint64 { return listing.readSettings(ctx) })
+	listing.planner.CorrectVariables(ctx, rows)
 	for _, row := range rows {
 		name := strings.ToLower(row[0].(string))
 		if queue.FindSetting(name) != nil {

@@ -85,7 +85,7 @@ func NewExecutor(cluster *sqltable.Cluster, rootPassword string) (*Executor, err
 	databases.waitForAccounts = executor.Accounts.WaitForLease
 	executor.showPlanner = introspection.Planner{
 		Analyzer: engineAnalyzer, Accounts: executor.Accounts, ComputedVariables: slices.Collect(maps.Keys(computedVariables)), ReadSettings: executor.readSettings,
-		ReadStatus: executor.readStatus,
+		ReadStatus: executor.readStatus, CorrectVariables: correctBinlogVariables,
 	}
 	if err := executor.defineVariables(); err != nil {
 		return nil, fmt.Errorf("define system variables: %w", err)

@@ -52,6 +52,8 @@ func (session *Session) SetPeer(peer Peer) {
 // process is one session's entry in the list.
 type process struct {
 	isAwaitingBuild atomic.Bool
+	// replica is nil unless the client has registered as one.
+	replica atomic.Pointer[Replica]
 	// memory is that of the running statement, and sessionMemory that of user variables and the statements of PREPARE.
 	memory, sessionMemory sqlmemory.Account
 	// transactionMemory is that of the open transaction's writes.

@@ -111,7 +111,7 @@ func (names environment) BindVariable(ctx *sql.Context, name *ast.ColName) (sql.
 	if err != nil {
 		return nil, err
 	}
-	return node.(*plan.Project).Projections[0], nil
+	return names.session.bindBinlogVariable(ctx, node.(*plan.Project).Projections[0])
 }
 
 func (names environment) BindParameter(name string) (sql.Expression, error) {
@@ -165,6 +165,9 @@ func (session *Session) checkAccesses(accesses []query.Access, furtherPrivileges
 
 // describeStatement returns the columns of a statement's result, if it has any.
 func (session *Session) describeStatement(ctx *sql.Context, statement *sqlparse.Statement) (sql.Schema, error) {
+	if listing, isListing := findBinlogListing(statement.Tree); isListing {
+		return listing.columns, nil
+	}
 	switch tree := statement.Tree.(type) {
 	case *ast.Show:
 		node, isView, err := session.executor.showPlanner.PlanViewDefinition(ctx, tree)
@@ -294,7 +297,7 @@ func (session *Session) explainQuery(ctx *sql.Context, explain *ast.Explain, bin
 func (session *Session) evaluateSubqueries(ctx *sql.Context, tree ast.Statement, bindings Bindings) (ast.Statement, error) {
 	set, isSet := tree.(*ast.Set)
 	isEvaluated := func(assignment *ast.SetVarExpr) bool {
-		return hasSubquery(assignment.Expr) || assignment != set.Exprs[0] && hasVariable(assignment.Expr)
+		return hasSubquery(assignment.Expr) || hasBinlogVariable(assignment.Expr) || assignment != set.Exprs[0] && hasVariable(assignment.Expr)
 	}
 	if !isSet || !slices.ContainsFunc(set.Exprs, isEvaluated) {
 		return tree, nil

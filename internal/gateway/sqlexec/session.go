@@ -61,6 +61,7 @@ type Session struct {
 	statement                 *sqltable.Statement
 	// tableLocks is nil outside LOCK TABLES.
 	tableLocks *catalog.TableLocks
+	readLock   readLock
 	namedLocks namedlock.Holder
 	undo       undoLog
 	// previousDiagnostics belongs to the statement before the running one.
@@ -217,6 +218,14 @@ func (session *Session) dispatchStatement(ctx *sql.Context, statement *sqlparse.
 	defer func() {
 		session.forwarding.statement, session.forwarding.bindings, session.forwarding.waitedDuration = nil, nil, 0
 	}()
+	if session.readLock.isHeld {
+		if isHandled, err := session.interceptUnderReadLock(statement, writer); isHandled {
+			return err
+		}
+	}
+	if listing, isListing := findBinlogListing(statement.Tree); isListing {
+		return session.runBinlogListing(ctx, listing, writer)
+	}
 	if statement.TableCopy != nil {
 		return copyTable(ctx, session, statement, bindings, writer)
 	}
@@ -299,7 +308,9 @@ func (session *Session) executeCommand(ctx *sql.Context, statement *sqlparse.Sta
 		*ast.GrantPrivilege, *ast.GrantRole, *ast.RevokePrivilege, *ast.RevokeRole:
 		return session.changeAccounts(ctx, statement)
 	case *ast.Flush:
-		if strings.EqualFold(tree.Option.Name, "privileges") {
+		if isTableFlush(tree) {
+			return session.flushTables(ctx, tree)
+		} else if strings.EqualFold(tree.Option.Name, "privileges") {
 			if err := session.commitImplicitly(ctx); err != nil {
 				return err
 			}

@@ -45,20 +45,24 @@ func (session *Session) beginTransaction(ctx *sql.Context, begin *ast.Begin, sta
 	}
 	// The parser drops WITH CONSISTENT SNAPSHOT. Otherwise the first read takes the snapshot.
 	for token := range sqlparse.ScanTokens(statement.Text, statement.ParserOptions) {
-		if token != ast.SNAPSHOT {
-			continue
-		}
-		session.transaction.MayBeDump = true
-		started, err := session.transaction.Start(ctx)
-		if err == nil {
-			err = started.RefreshSnapshot(ctx)
-		}
-		if err != nil {
-			session.rollBackTransaction()
-			return err
+		if token == ast.SNAPSHOT {
+			return session.takeDumpSnapshot(ctx)
 		}
 	}
 	return nil
+}
+
+// takeDumpSnapshot starts the open transaction, or rolls it back.
+func (session *Session) takeDumpSnapshot(ctx *sql.Context) error {
+	session.transaction.MayBeDump = true
+	started, err := session.transaction.Start(ctx)
+	if err == nil {
+		err = started.RefreshSnapshot(ctx)
+	}
+	if err != nil {
+		session.rollBackTransaction()
+	}
+	return err
 }
 
 // endTransaction is COMMIT or ROLLBACK.

@@ -152,7 +152,7 @@ func (executor *Executor) defineVariables() error {
 			Type: types.NewSystemIntType(name, value, value, false), Default: value,
 		})
 	}
-	sql.SystemVariables.AddSystemVariables(append(variables, listStateVariables()...))
+	sql.SystemVariables.AddSystemVariables(slices.Concat(variables, listStateVariables(), listBinlogConstants()))
 	return assignGlobalDefaults(map[string]any{
 		// No path lies under this one. The parser also rejects every clause that names a file.
 		"secure_file_priv": os.DevNull, "max_allowed_packet": int64(MaxPacketBytes), "version_comment": "rangefill",
@@ -211,7 +211,7 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 			err = session.moveToNextTransaction(ctx, name, previous)
 		}
 	}
-	if err == nil && session.hasEnabledAutocommit {
+	if err == nil && session.hasEnabledAutocommit && !session.readLock.isHeld {
 		err = session.commitTransaction(ctx)
 	}
 	if err != nil {

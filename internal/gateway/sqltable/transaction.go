@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
@@ -29,6 +30,8 @@ type Cluster struct {
 	Transactions *txn.Client
 	Metadata     metakv.Store
 	Gate         *clusterversion.Gate
+	Binlog       *binlog.Reader
+	GetTimestamp func(context.Context) (uint64, error)
 	// RequireFeature does not lag behind the cluster version, as Gate may.
 	RequireFeature func(context.Context, clusterversion.Feature) error
 
@@ -47,7 +50,7 @@ func NewCluster(meta *metaclient.Client, leaseTTL time.Duration) *Cluster {
 	return &Cluster{
 		Runtime: concurrency.System, Catalog: tables, Leases: catalog.NewLeaseManager(tables, leaseTTL),
 		Transactions: txn.NewClient(client, meta.KV), Metadata: meta.KV, Gate: meta.Gate, RequireFeature: meta.RequireFeature, estimator: estimator{client: client},
-		rollbacks: &rollbackCache{meta: meta},
+		rollbacks: &rollbackCache{meta: meta}, Binlog: binlog.NewReader(client, meta.KV), GetTimestamp: client.GetTimestamp,
 	}
 }
 

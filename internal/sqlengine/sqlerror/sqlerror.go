@@ -74,9 +74,11 @@ const (
 	ForeignKeyNotAdded         Code = 1215
 	WrongUsage                 Code = 1221
 	WrongColumnCount           Code = 1222
+	ReadLockConflict           Code = 1223
 	PrivilegeRequired          Code = 1227
 	WrongVariableValue         Code = 1231
 	NotSupported               Code = 1235
+	FatalBinlogError           Code = 1236
 	WrongForeignKey            Code = 1239
 	OperandColumns             Code = 1241
 	SubqueryRows               Code = 1242
@@ -97,6 +99,7 @@ const (
 	WrongColumnList            Code = 1353
 	InvalidView                Code = 1356
 	NoDefault                  Code = 1364
+	NoBinaryLogging            Code = 1381
 	TooManyParameters          Code = 1390
 	EmptyKeyPart               Code = 1391
 	AccountOperationFailed     Code = 1396

@@ -1,0 +1,198 @@
+// Package replication sends the cluster's binlog to a client as a MySQL source does. It knows no sessions and no accounts.
+//
+// Invariants:
+//   - A client receives every transaction after its position, or error 1236. After any other error it may reconnect.
+//   - A stream holds nothing in the cluster, and one batch in memory, so a slow client delays nobody.
+package replication
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"rangefill/internal/cluster/binlog"
+	"rangefill/internal/cluster/mysqlevent"
+	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/sqlerror"
+)
+
+const (
+	fileNamePrefix = "binlog."
+	// maxIdleDuration bounds the time between two calls of Sink.FlushEvents.
+	maxIdleDuration = 500 * time.Millisecond
+)
+
+// FormatFileName returns the name under which clients know a file of the log.
+func FormatFileName(fileIndex uint32) string { return fmt.Sprintf("%s%06d", fileNamePrefix, fileIndex) }
+
+// Request is a COM_BINLOG_DUMP or a COM_BINLOG_DUMP_GTID.
+type Request struct {
+	// FileName is empty for the oldest file. It and Position are ignored with UsesGTIDs.
+	FileName string
+	Position uint64
+	// EncodedGTIDs are the transactions that the client has.
+	EncodedGTIDs []byte
+	UsesGTIDs    bool
+	// StopsAtEnd ends the stream at the end of the log, once that has all commits up to EndTimestamp.
+	StopsAtEnd   bool
+	EndTimestamp uint64
+	// ExpectsChecksum is false if the client assumes no checksum until it has read a format description.
+	ExpectsChecksum bool
+	// HeartbeatPeriod is 0 for no heartbeats.
+	HeartbeatPeriod time.Duration
+}
+
+// Sink is the connection of a client.
+type Sink interface {
+	// WriteEvent buffers a copy of event.
+	WriteEvent(event []byte)
+	// FlushEvents is also called periodically while there are no events. Its error ends the stream.
+	FlushEvents() error
+}
+
+type stream struct {
+	Request
+	sink   Sink
+	source mysqlevent.UUID
+	// knownGTIDs are not sent. isSkipping is set within such a transaction.
+	knownGTIDs mysqlevent.GTIDSet
+	isSkipping bool
+	// fileIndex is that of the last rotation, and position is where the client believes the next event to start.
+	fileIndex, position uint32
+	lastEventTime       time.Time
+}
+
+// SendEvents returns nil only for a request that StopsAtEnd.
+func SendEvents(ctx context.Context, reader *binlog.Reader, request Request, sink Sink) error {
+	err := (&stream{Request: request, sink: sink}).sendEvents(ctx, reader)
+	if slices.ContainsFunc([]error{binlog.ErrDisabled, binlog.ErrPurged, binlog.ErrInvalidPosition, binlog.ErrGap}, func(final error) bool { return errors.Is(err, final) }) {
+		return sqlerror.FatalBinlogError.New("%v", err)
+	}
+	return err
+}
+
+func (stream *stream) sendEvents(ctx context.Context, reader *binlog.Reader) error {
+	if stream.StopsAtEnd {
+		// The cursor reports a final error after the events that precede it.
+		_, _ = reader.FindPositionAt(ctx, stream.EndTimestamp)
+	}
+	cursor, err := stream.openCursor(ctx, reader)
+	if err != nil {
+		return err
+	}
+	// The first read validates the position, so nothing is sent before it.
+	fileIndex, offset := cursor.GetPosition()
+	batch, err := cursor.Read(ctx, 0)
+	if err == nil {
+		err = stream.startFirstFile(ctx, reader, fileIndex, uint32(offset))
+	}
+	for err == nil {
+		if len(batch.Events) == 0 && stream.StopsAtEnd {
+			return nil
+		}
+		stream.sendBatch(batch)
+		if err = stream.sink.FlushEvents(); err == nil {
+			batch, err = cursor.Read(ctx, stream.getReadTimeout())
+		}
+	}
+	return err
+}
+
+func (stream *stream) getReadTimeout() time.Duration {
+	if stream.StopsAtEnd {
+		return 0
+	}
+	return min(cmp.Or(stream.HeartbeatPeriod, maxIdleDuration), maxIdleDuration)
+}
+
+func (stream *stream) openCursor(ctx context.Context, reader *binlog.Reader) (*binlog.Cursor, error) {
+	status, err := reader.GetStatus(ctx)
+	if err != nil {
+		return nil, err
+	}
+	stream.source = mysqlevent.UUID(status.Settings.SourceUuid)
+	if stream.UsesGTIDs {
+		if stream.knownGTIDs, err = mysqlevent.DecodeGTIDSet(stream.source, stream.EncodedGTIDs); err != nil {
+			return nil, sqlerror.MalformedPacket.New("%v", err)
+		}
+		if stream.knownGTIDs.GetLastNumber() >= status.End.NextNumber {
+			return nil, fmt.Errorf("%w: the replica has %s, and the source only %s", binlog.ErrInvalidPosition, stream.knownGTIDs, mysqlevent.MakeGTIDSet(stream.source, status.End.NextNumber-1))
+		}
+		stream.Position = mysqlevent.FirstPosition
+		return reader.OpenAtNumber(ctx, stream.knownGTIDs.FindFirstMissing())
+	}
+	fileIndex, err := strconv.ParseUint(strings.TrimPrefix(stream.FileName, fileNamePrefix), 10, 32)
+	if stream.FileName == "" {
+		fileIndex = uint64(status.Start.FileIndex)
+	} else if err != nil || FormatFileName(uint32(fileIndex)) != stream.FileName {
+		return nil, fmt.Errorf("%w: file_name=%q (expected one of SHOW BINARY LOGS)", binlog.ErrInvalidPosition, stream.FileName)
+	}
+	if position := stream.Position; position < uint64(mysqlevent.FileHeaderBytes) && position != mysqlevent.FirstPosition && position != uint64(mysqlevent.PreviousGTIDsPosition) {
+		return nil, fmt.Errorf("%w: no event starts at position=%d", binlog.ErrInvalidPosition, position)
+	}
+	return reader.OpenAtOffset(ctx, uint32(fileIndex), stream.Position)
+}
+
+// startFirstFile takes the position of the cursor, which is never within the header of a file.
+func (stream *stream) startFirstFile(ctx context.Context, reader *binlog.Reader, fileIndex, offset uint32) error {
+	if offset > mysqlevent.FileHeaderBytes || stream.Position == uint64(offset) {
+		stream.startFile(fileIndex, offset, 0)
+		return nil
+	}
+	files, err := reader.ListFiles(ctx)
+	index := slices.IndexFunc(files, func(file *pb.BinlogFile) bool { return file.FileIndex == fileIndex })
+	if err != nil || index < 0 {
+		return cmp.Or(err, fmt.Errorf("%w: file_index=%d", binlog.ErrPurged, fileIndex))
+	}
+	stream.startFile(fileIndex, uint32(stream.Position), files[index].FirstTransactionNumber)
+	return nil
+}
+
+// startFile announces a position, and sends the part of the file's header that follows it.
+func (stream *stream) startFile(fileIndex, position uint32, firstNumber uint64) {
+	now := time.Now()
+	stream.sink.WriteEvent(mysqlevent.MakeRotation(stream.source, FormatFileName(fileIndex), position, stream.ExpectsChecksum))
+	stream.sink.WriteEvent(mysqlevent.MakeFormatDescription(stream.source, now, position > mysqlevent.FirstPosition))
+	if position < mysqlevent.FileHeaderBytes {
+		stream.sink.WriteEvent(mysqlevent.MakePreviousGTIDs(stream.source, now, firstNumber))
+	}
+	stream.fileIndex, stream.position, stream.ExpectsChecksum, stream.lastEventTime = fileIndex, max(position, mysqlevent.FileHeaderBytes), true, now
+}
+
+func (stream *stream) sendBatch(batch binlog.Batch) {
+	if len(batch.Events) > 0 && batch.FileIndex != stream.fileIndex {
+		stream.startFile(batch.FileIndex, mysqlevent.FirstPosition, mysqlevent.ReadNumber(batch.Events))
+	}
+	position, oldPosition := uint32(batch.Offset), stream.position
+	mysqlevent.Seal(batch.Events, position)
+	for event, events := []byte(nil), batch.Events; len(events) > 0; position += uint32(len(event)) {
+		event, events = mysqlevent.CutEvent(events)
+		if number := mysqlevent.ReadNumber(event); number != 0 {
+			stream.isSkipping = stream.knownGTIDs.Contains(number)
+		}
+		if stream.isSkipping {
+			continue
+		}
+		if stream.position != position {
+			stream.sendHeartbeat(position)
+		}
+		stream.sink.WriteEvent(event)
+		stream.position = position + uint32(len(event))
+	}
+	if stream.position != oldPosition {
+		stream.lastEventTime = time.Now()
+	} else if stream.HeartbeatPeriod > 0 && time.Since(stream.lastEventTime) >= stream.HeartbeatPeriod {
+		stream.sendHeartbeat(max(position, stream.position))
+	}
+}
+
+// sendHeartbeat also moves the client's position past the transactions that were skipped.
+func (stream *stream) sendHeartbeat(position uint32) {
+	stream.sink.WriteEvent(mysqlevent.MakeHeartbeat(stream.source, FormatFileName(stream.fileIndex), position))
+	stream.position, stream.lastEventTime = position, time.Now()
+}
