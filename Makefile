@@ -97,10 +97,11 @@ chaos: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	CGO_ENABLED=0 go test -tags $(TAGS),faultinject -count=1 -timeout 0 ./test/simulation -run WithoutSafeguard -args -rare-safeguards
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/upgrade -run Rolling -args -full
 
-# Django, Rails, Sequelize and Knex against MySQL 8.4. Requires micromamba, npm, and Debian's ruby-rails and ruby-mysql2.
+# Django, Rails, Sequelize, Knex and zongji against MySQL 8.4. Requires micromamba, npm, and Debian's ruby-rails and ruby-mysql2.
 frameworks: $(RANGEFILL_MYSQLD) $(TOOLS)/django/bin/django-admin $(TOOLS)/node/package-lock.json
 	PATH=$(TOOLS)/django/bin:$(TOOLS)/node/node_modules/.bin:$$PATH NODE_PATH=$(TOOLS)/node/node_modules \
 		CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -v ./test/frameworks -args -installed
+	NODE_PATH=$(TOOLS)/node/node_modules CGO_ENABLED=0 $(TEST) -tags $(TAGS) -count=1 -v ./test/replication -run Decode
 
 # The deterministic simulation. Example: make simulate SEED=1 SEEDS=1000
 simulate:

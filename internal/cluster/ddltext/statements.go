@@ -40,7 +40,9 @@ func ListStatements(change *pb.SchemaChange) ([]Statement, error) {
 	} else if name := change.DroppedDatabase; name != "" {
 		statements.addText(name, "DROP DATABASE IF EXISTS "+sqlparse.QuoteIdentifier(name))
 		statements[0].IsAboutDatabase = true
-	} else if view := change.WrittenView; view != nil {
+	} else if view := change.WrittenView.CloneVT(); view != nil {
+		// A replica does not have the accounts, and would stop at the next view that reads one whose definer is missing.
+		view.Security = "INVOKER"
 		statements.addText(view.Database, "CREATE OR REPLACE "+FormatCreateView(view, view.ColumnNames, view.Query))
 		statements[0].Collation = ParseCollation(view.Collation)
 	}

@@ -5,6 +5,8 @@ package mysqlevent
 import (
 	"encoding/binary"
 	"time"
+
+	"rangefill/internal/sqlengine/gtid"
 )
 
 const (
@@ -47,7 +49,7 @@ func MakeFormatDescription(source UUID, creationTime time.Time, isRepeated bool)
 func MakePreviousGTIDs(source UUID, creationTime time.Time, firstNumber uint64) []byte {
 	writer := newEventWriter(nil, Header{UUID: source, CommitTime: creationTime})
 	writer.startEvent(typePreviousGTIDs, flagIgnorable)
-	writer.buffer = MakeGTIDSet(source, firstNumber-1).appendBinary(writer.buffer)
+	writer.buffer = gtid.MakePrefix(source, firstNumber-1).AppendUntagged(writer.buffer)
 	// An empty set is shorter. Readers ignore the padding.
 	writer.addBytes(make([]byte, previousGTIDsBytes-checksumBytes-len(writer.buffer))...)
 	return writer.sealAt(FileHeaderBytes)

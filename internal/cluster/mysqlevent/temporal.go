@@ -19,9 +19,14 @@ var zeroDateMicroseconds = types.ZeroTime.UnixMicro()
 var fractionDivisors = [...]int64{microsecondsPerSecond, 10_000, 100, 1}
 
 func (described *column) describeTemporal() {
-	var fractionBytes int
-	if precise, hasFraction := described.Type.(interface{ Precision() int }); hasFraction && described.Type.Type() != sqltypes.Date {
-		described.metadata, fractionBytes = []byte{byte(precise.Precision())}, (precise.Precision()+1)/2
+	// The engine's own TIME has no precision.
+	digitCount := 6
+	if precise, hasPrecision := described.Type.(interface{ Precision() int }); hasPrecision {
+		digitCount = precise.Precision()
+	}
+	fractionBytes := (digitCount + 1) / 2
+	if wireType := described.Type.Type(); wireType != sqltypes.Date && wireType != sqltypes.Year {
+		described.metadata = []byte{byte(digitCount)}
 	}
 	// appendPacked adds a bias to the whole part, so that the bytes are ordered like the values.
 	appendPacked := func(destination []byte, packed int64, wholeBytes int) []byte {

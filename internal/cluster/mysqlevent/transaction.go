@@ -36,7 +36,8 @@ type RowChange struct {
 // Encoder holds buffers that its calls reuse. The zero value is ready, and serves one goroutine.
 type Encoder struct {
 	eventWriter
-	fields [][]byte
+	fields    [][]byte
+	ownBuffer []byte
 	// output is nil if all events stay in the buffer.
 	output     io.Writer
 	hasFlushed bool
@@ -58,15 +59,18 @@ func (encoder *Encoder) AppendTransaction(destination []byte, header Header, cha
 // WriteTransaction is AppendTransaction in bounded memory. Each write has whole events. It iterates several times over
 // changes, which must keep their order, and are best grouped by table. A change is valid only until the next one.
 func (encoder *Encoder) WriteTransaction(output io.Writer, header Header, changes iter.Seq[RowChange]) error {
-	if err := encoder.encodeTransaction(nil, output, header, changes); err != nil || len(encoder.buffer) == 0 {
-		return err
+	err := encoder.encodeTransaction(encoder.ownBuffer[:0], output, header, changes)
+	if err == nil && len(encoder.buffer) > 0 {
+		_, err = output.Write(encoder.buffer)
 	}
-	_, err := output.Write(encoder.buffer)
+	if cap(encoder.buffer) <= 2*flushBytes {
+		encoder.ownBuffer = encoder.buffer
+	}
 	return err
 }
 
 func (encoder *Encoder) encodeTransaction(destination []byte, output io.Writer, header Header, changes iter.Seq[RowChange]) error {
-	*encoder = Encoder{eventWriter: newEventWriter(destination, header), fields: encoder.fields, output: output}
+	*encoder = Encoder{eventWriter: newEventWriter(destination, header), fields: encoder.fields, ownBuffer: encoder.ownBuffer, output: output}
 	encoder.addGTID(header, false)
 	encoder.addQuery(flagSuppressUse, beginStatusVariables, "", "BEGIN")
 	if err := encoder.addOrderedRows(changes); err != nil || encoder.table == nil {

@@ -18,6 +18,7 @@ import (
 	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/mysqlevent"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/gtid"
 	"rangefill/internal/sqlengine/sqlerror"
 )
 
@@ -26,9 +27,6 @@ const (
 	// maxIdleDuration bounds the time between two calls of Sink.FlushEvents.
 	maxIdleDuration = 500 * time.Millisecond
 )
-
-// FormatFileName returns the name under which clients know a file of the log.
-func FormatFileName(fileIndex uint32) string { return fmt.Sprintf("%s%06d", fileNamePrefix, fileIndex) }
 
 // Request is a COM_BINLOG_DUMP or a COM_BINLOG_DUMP_GTID.
 type Request struct {
@@ -45,6 +43,8 @@ type Request struct {
 	ExpectsChecksum bool
 	// HeartbeatPeriod is 0 for no heartbeats.
 	HeartbeatPeriod time.Duration
+	// CheckAccess follows each read of the log. Its error ends the stream before the events of that read.
+	CheckAccess func() error
 }
 
 // Sink is the connection of a client.
@@ -60,7 +60,7 @@ type stream struct {
 	sink   Sink
 	source mysqlevent.UUID
 	// knownGTIDs are not sent. isSkipping is set within such a transaction.
-	knownGTIDs mysqlevent.GTIDSet
+	knownGTIDs gtid.Numbers
 	isSkipping bool
 	// fileIndex is that of the last rotation, and position is where the client believes the next event to start.
 	fileIndex, position uint32
@@ -95,6 +95,9 @@ func (stream *stream) sendEvents(ctx context.Context, reader *binlog.Reader) err
 		if len(batch.Events) == 0 && stream.StopsAtEnd {
 			return nil
 		}
+		if err := stream.CheckAccess(); err != nil {
+			return err
+		}
 		stream.sendBatch(batch)
 		if err = stream.sink.FlushEvents(); err == nil {
 			batch, err = cursor.Read(ctx, stream.getReadTimeout())
@@ -117,11 +120,14 @@ func (stream *stream) openCursor(ctx context.Context, reader *binlog.Reader) (*b
 	}
 	stream.source = mysqlevent.UUID(status.Settings.SourceUuid)
 	if stream.UsesGTIDs {
-		if stream.knownGTIDs, err = mysqlevent.DecodeGTIDSet(stream.source, stream.EncodedGTIDs); err != nil {
+		set, err := gtid.DecodeSet(stream.EncodedGTIDs)
+		if err != nil {
 			return nil, sqlerror.MalformedPacket.New("%v", err)
 		}
-		if stream.knownGTIDs.GetLastNumber() >= status.End.NextNumber {
-			return nil, fmt.Errorf("%w: the replica has %s, and the source only %s", binlog.ErrInvalidPosition, stream.knownGTIDs, mysqlevent.MakeGTIDSet(stream.source, status.End.NextNumber-1))
+		source := gtid.Source{UUID: stream.source}
+		stream.knownGTIDs = set[source]
+		if unknown := (gtid.Set{source: stream.knownGTIDs}).Subtract(gtid.MakePrefix(stream.source, status.End.NextNumber-1)); len(unknown) > 0 {
+			return nil, fmt.Errorf("%w: the replica has %.100s, which the source lacks", binlog.ErrInvalidPosition, unknown)
 		}
 		stream.Position = mysqlevent.FirstPosition
 		return reader.OpenAtNumber(ctx, stream.knownGTIDs.FindFirstMissing())
@@ -129,7 +135,7 @@ func (stream *stream) openCursor(ctx context.Context, reader *binlog.Reader) (*b
 	fileIndex, err := strconv.ParseUint(strings.TrimPrefix(stream.FileName, fileNamePrefix), 10, 32)
 	if stream.FileName == "" {
 		fileIndex = uint64(status.Start.FileIndex)
-	} else if err != nil || FormatFileName(uint32(fileIndex)) != stream.FileName {
+	} else if err != nil || binlog.FormatFileName(uint32(fileIndex)) != stream.FileName {
 		return nil, fmt.Errorf("%w: file_name=%q (expected one of SHOW BINARY LOGS)", binlog.ErrInvalidPosition, stream.FileName)
 	}
 	if position := stream.Position; position < uint64(mysqlevent.FileHeaderBytes) && position != mysqlevent.FirstPosition && position != uint64(mysqlevent.PreviousGTIDsPosition) {
@@ -156,7 +162,7 @@ func (stream *stream) startFirstFile(ctx context.Context, reader *binlog.Reader,
 // startFile announces a position, and sends the part of the file's header that follows it.
 func (stream *stream) startFile(fileIndex, position uint32, firstNumber uint64) {
 	now := time.Now()
-	stream.sink.WriteEvent(mysqlevent.MakeRotation(stream.source, FormatFileName(fileIndex), position, stream.ExpectsChecksum))
+	stream.sink.WriteEvent(mysqlevent.MakeRotation(stream.source, binlog.FormatFileName(fileIndex), position, stream.ExpectsChecksum))
 	stream.sink.WriteEvent(mysqlevent.MakeFormatDescription(stream.source, now, position > mysqlevent.FirstPosition))
 	if position < mysqlevent.FileHeaderBytes {
 		stream.sink.WriteEvent(mysqlevent.MakePreviousGTIDs(stream.source, now, firstNumber))
@@ -193,6 +199,6 @@ func (stream *stream) sendBatch(batch binlog.Batch) {
 
 // sendHeartbeat also moves the client's position past the transactions that were skipped.
 func (stream *stream) sendHeartbeat(position uint32) {
-	stream.sink.WriteEvent(mysqlevent.MakeHeartbeat(stream.source, FormatFileName(stream.fileIndex), position))
+	stream.sink.WriteEvent(mysqlevent.MakeHeartbeat(stream.source, binlog.FormatFileName(stream.fileIndex), position))
 	stream.position, stream.lastEventTime = position, time.Now()
 }

@@ -59,7 +59,10 @@ func (session *Session) RegisterReplica(parent context.Context, replica Replica)
 // DumpBinlog completes request from the session's variables, and sends the events. It ends if the account loses its privilege.
 func (session *Session) DumpBinlog(parent context.Context, request replication.Request, sink replication.Sink) error {
 	return session.runCommand(parent, "Binlog Dump", nil, func(ctx *sql.Context) (err error) {
-		if err := session.requireGlobalPrivilege(sql.PrivilegeType_ReplicationSlave); err != nil {
+		request.CheckAccess = func() error {
+			return cmp.Or(session.checkAccount(ctx, nil), session.requireGlobalPrivilege(sql.PrivilegeType_ReplicationSlave))
+		}
+		if err := request.CheckAccess(); err != nil {
 			return err
 		}
 		algorithm := session.getReplicaVariable(ctx, "source_binlog_checksum", "master_binlog_checksum")
@@ -76,17 +79,6 @@ func (session *Session) DumpBinlog(parent context.Context, request replication.R
 		}
 		// The snapshot of an open transaction would hold back garbage collection without limit.
 		session.rollBackTransaction()
-		return replication.SendEvents(ctx, session.executor.cluster.Binlog, request, authorizedSink{sink, session, ctx})
+		return replication.SendEvents(ctx, session.executor.cluster.Binlog, request, sink)
 	})
-}
-
-// authorizedSink checks the account after each batch.
-type authorizedSink struct {
-	replication.Sink
-	session *Session
-	ctx     *sql.Context
-}
-
-func (sink authorizedSink) FlushEvents() error {
-	return cmp.Or(sink.Sink.FlushEvents(), sink.session.checkAccount(sink.ctx, nil), sink.session.requireGlobalPrivilege(sql.PrivilegeType_ReplicationSlave))
 }

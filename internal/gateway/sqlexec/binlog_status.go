@@ -17,7 +17,7 @@ import (
 
 	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/mysqlevent"
-	"rangefill/internal/gateway/replication"
+	"rangefill/internal/sqlengine/gtid"
 	"rangefill/internal/sqlengine/sqlerror"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -60,7 +60,7 @@ func (session *Session) findExecutedPosition(ctx *sql.Context, status binlog.Sta
 
 // formatGTIDsBefore returns the set of the transactions that precede position.
 func formatGTIDsBefore(status binlog.Status, position binlog.Position) string {
-	return mysqlevent.MakeGTIDSet(mysqlevent.UUID(status.Settings.SourceUuid), position.NextNumber-1).String()
+	return gtid.MakePrefix(uuid.UUID(status.Settings.SourceUuid), position.NextNumber-1).String()
 }
 
 // readBinlogVariables returns at least the values of names, or nil if the binlog is disabled.
@@ -225,7 +225,7 @@ func (session *Session) listBinlogStatus(ctx *sql.Context) ([]sql.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	return []sql.Row{{replication.FormatFileName(position.FileIndex), position.Offset, "", "", formatGTIDsBefore(status, position)}}, nil
+	return []sql.Row{{binlog.FormatFileName(position.FileIndex), position.Offset, "", "", formatGTIDsBefore(status, position)}}, nil
 }
 
 func (session *Session) listBinlogFiles(ctx *sql.Context) (rows []sql.Row, _ error) {
@@ -234,7 +234,7 @@ func (session *Session) listBinlogFiles(ctx *sql.Context) (rows []sql.Row, _ err
 		return nil, sqlerror.NoBinaryLogging.New("%v", err)
 	}
 	for _, file := range files {
-		rows = append(rows, sql.Row{replication.FormatFileName(file.FileIndex), file.SizeBytes, "No"})
+		rows = append(rows, sql.Row{binlog.FormatFileName(file.FileIndex), file.SizeBytes, "No"})
 	}
 	return rows, err
 }

@@ -68,8 +68,8 @@ func (session *Session) finishFailedStatement(parent context.Context, statement 
 		return errRollbackMissing
 	case hasErrorCode(cause, sqlerror.Syntax):
 		return session.finishRejectedText(statement.Text, cause)
-	case hasErrorCode(cause, sqlerror.WrongArguments):
-		// MySQL too reports this before it ends the transaction.
+	case hasErrorCode(cause, sqlerror.WrongArguments, sqlerror.ReadLockConflict):
+		// MySQL too reports these before it ends the transaction.
 		return cause
 	}
 	wasOpen := session.IsInTransaction()

@@ -11,10 +11,10 @@ import (
 
 	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/gc"
-	"rangefill/internal/cluster/mysqlevent"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/sqlengine/gtid"
 )
 
 // The values of BinlogStatus.State.
@@ -121,7 +121,7 @@ func (client *Client) addBinlogPositions(ctx context.Context, status *BinlogStat
 	log, err := binlog.NewReader(client.getKV(), client.Meta.KV).GetStatus(headContext)
 	if err == nil {
 		sourceUUID := [16]byte(log.Settings.SourceUuid)
-		status.ExecutedGTIDs, status.PurgedGTIDs = mysqlevent.MakeGTIDSet(sourceUUID, log.End.NextNumber-1).String(), mysqlevent.MakeGTIDSet(sourceUUID, log.Start.NextNumber-1).String()
+		status.ExecutedGTIDs, status.PurgedGTIDs = gtid.MakePrefix(sourceUUID, log.End.NextNumber-1).String(), gtid.MakePrefix(sourceUUID, log.Start.NextNumber-1).String()
 		status.FirstFile, status.File, status.Position = binlog.FormatFileName(log.Start.FileIndex), binlog.FormatFileName(log.End.FileIndex), log.End.Offset
 		return log.ResolvedTimestamp, nil
 	}

@@ -22,7 +22,7 @@ import (
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
-var functions = mergeDefinitions(numericFunctions, controlFunctions, stringFunctions, encodingFunctions, patternFunctions, calendarFunctions, jsonFunctions)
+var functions = mergeDefinitions(numericFunctions, controlFunctions, stringFunctions, encodingFunctions, patternFunctions, calendarFunctions, jsonFunctions, gtidFunctions)
 
 func mergeDefinitions(groups ...map[string]*definition) map[string]*definition {
 	merged := map[string]*definition{}

@@ -123,6 +123,7 @@ const (
 	ParentNotTruncated         Code = 1701
 	IndexCorrupt               Code = 1712
 	CascadedDuplicate          Code = 1761
+	MalformedGTIDSet           Code = 1772
 	ReadOnlyTransaction        Code = 1792
 	MissingParentTable         Code = 1824
 	DuplicateForeignKeyName    Code = 1826

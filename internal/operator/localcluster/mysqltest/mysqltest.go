@@ -24,6 +24,24 @@ const startTimeout = 2 * time.Minute
 // the variable is unset and the PATH has no MySQL 8.4.
 func StartServer(t testing.TB) *mysql.Config {
 	t.Helper()
+	return StartWithOptions(t, "--skip-log-bin")
+}
+
+// StartSource is StartServer with a binlog that has GTIDs and all metadata.
+func StartSource(t testing.TB) *mysql.Config {
+	t.Helper()
+	return StartWithOptions(t, "--gtid-mode=ON", "--enforce-gtid-consistency", "--binlog-row-metadata=FULL", "--sync-binlog=0")
+}
+
+// FindProgram returns the path of a client program of that server.
+func FindProgram(name string) string {
+	server, _ := exec.LookPath(cmp.Or(os.Getenv("RANGEFILL_MYSQLD"), "mysqld"))
+	return filepath.Join(filepath.Dir(server), name)
+}
+
+// StartWithOptions is StartServer with further options of mysqld, and with a binlog unless they disable it.
+func StartWithOptions(t testing.TB, options ...string) *mysql.Config {
+	t.Helper()
 	configuredProgram := os.Getenv("RANGEFILL_MYSQLD")
 	program := cmp.Or(configuredProgram, "mysqld")
 	if version, err := exec.Command(program, "--version").Output(); err != nil || !strings.Contains(string(version), "Ver 8.4.") {
@@ -46,9 +64,10 @@ func StartServer(t testing.TB) *mysql.Config {
 	config.User, config.Net, config.Addr = "root", "unix", filepath.Join(directory, "socket")
 	logPath := filepath.Join(directory, "error.log")
 	arguments = append(arguments, "--socket="+config.Addr, "--log-error="+logPath, "--skip-networking", "--mysqlx=0",
-		"--skip-log-bin", "--performance-schema=0", "--innodb-flush-log-at-trx-commit=0", "--default-time-zone=+00:00",
+		"--performance-schema=0", "--innodb-flush-log-at-trx-commit=0", "--default-time-zone=+00:00",
 		// Some builds of MySQL are compiled with other defaults.
 		"--character-set-server=utf8mb4", "--collation-server=utf8mb4_0900_ai_ci")
+	arguments = append(arguments, options...)
 	ctx, stopServer := context.WithCancel(context.Background())
 	var supervisor sync.WaitGroup
 	supervisor.Go(func() {

@@ -1,0 +1,2 @@
+// Package replication tests the binlog with MySQL's own programs and with client libraries.
+package replication
