@@ -57,6 +57,7 @@ type Sink interface {
 
 type stream struct {
 	Request
+	reader *binlog.Reader
 	sink   Sink
 	source mysqlevent.UUID
 	// knownGTIDs are not sent. isSkipping is set within such a transaction.
@@ -69,38 +70,42 @@ type stream struct {
 
 // SendEvents returns nil only for a request that StopsAtEnd.
 func SendEvents(ctx context.Context, reader *binlog.Reader, request Request, sink Sink) error {
-	err := (&stream{Request: request, sink: sink}).sendEvents(ctx, reader)
+	err := (&stream{Request: request, reader: reader, sink: sink}).sendEvents(ctx)
 	if slices.ContainsFunc([]error{binlog.ErrDisabled, binlog.ErrPurged, binlog.ErrInvalidPosition, binlog.ErrGap}, func(final error) bool { return errors.Is(err, final) }) {
 		return sqlerror.FatalBinlogError.New("%v", err)
 	}
 	return err
 }
 
-func (stream *stream) sendEvents(ctx context.Context, reader *binlog.Reader) error {
+func (stream *stream) sendEvents(ctx context.Context) error {
 	if stream.StopsAtEnd {
 		// The cursor reports a final error after the events that precede it.
-		_, _ = reader.FindPositionAt(ctx, stream.EndTimestamp)
+		_, _ = stream.reader.FindPositionAt(ctx, stream.EndTimestamp)
 	}
-	cursor, err := stream.openCursor(ctx, reader)
+	cursor, err := stream.openCursor(ctx)
 	if err != nil {
 		return err
 	}
-	// The first read validates the position, so nothing is sent before it.
 	fileIndex, offset := cursor.GetPosition()
+	if offset == uint64(mysqlevent.FileHeaderBytes) {
+		// A cursor is never within the header of a file.
+		offset = stream.Position
+	}
+	// The first read validates the position, so nothing is sent before it.
 	batch, err := cursor.Read(ctx, 0)
 	if err == nil {
-		err = stream.startFirstFile(ctx, reader, fileIndex, uint32(offset))
+		err = stream.startFile(ctx, fileIndex, uint32(offset))
 	}
-	for err == nil {
-		if len(batch.Events) == 0 && stream.StopsAtEnd {
-			return nil
+	for ; err == nil; batch, err = cursor.Read(ctx, stream.getReadTimeout()) {
+		if err = stream.CheckAccess(); err == nil && batch.FileIndex != stream.fileIndex {
+			err = stream.startFile(ctx, batch.FileIndex, mysqlevent.FirstPosition)
 		}
-		if err := stream.CheckAccess(); err != nil {
+		if err != nil || len(batch.Events) == 0 && stream.StopsAtEnd {
 			return err
 		}
 		stream.sendBatch(batch)
-		if err = stream.sink.FlushEvents(); err == nil {
-			batch, err = cursor.Read(ctx, stream.getReadTimeout())
+		if err := stream.sink.FlushEvents(); err != nil {
+			return err
 		}
 	}
 	return err
@@ -113,8 +118,8 @@ func (stream *stream) getReadTimeout() time.Duration {
 	return min(cmp.Or(stream.HeartbeatPeriod, maxIdleDuration), maxIdleDuration)
 }
 
-func (stream *stream) openCursor(ctx context.Context, reader *binlog.Reader) (*binlog.Cursor, error) {
-	status, err := reader.GetStatus(ctx)
+func (stream *stream) openCursor(ctx context.Context) (*binlog.Cursor, error) {
+	status, err := stream.reader.GetStatus(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -130,7 +135,7 @@ func (stream *stream) openCursor(ctx context.Context, reader *binlog.Reader) (*b
 			return nil, fmt.Errorf("%w: the replica has %.100s, which the source lacks", binlog.ErrInvalidPosition, unknown)
 		}
 		stream.Position = mysqlevent.FirstPosition
-		return reader.OpenAtNumber(ctx, stream.knownGTIDs.FindFirstMissing())
+		return stream.reader.OpenAtNumber(ctx, stream.knownGTIDs.FindFirstMissing())
 	}
 	fileIndex, err := strconv.ParseUint(strings.TrimPrefix(stream.FileName, fileNamePrefix), 10, 32)
 	if stream.FileName == "" {
@@ -141,39 +146,33 @@ func (stream *stream) openCursor(ctx context.Context, reader *binlog.Reader) (*b
 	if position := stream.Position; position < uint64(mysqlevent.FileHeaderBytes) && position != mysqlevent.FirstPosition && position != uint64(mysqlevent.PreviousGTIDsPosition) {
 		return nil, fmt.Errorf("%w: no event starts at position=%d", binlog.ErrInvalidPosition, position)
 	}
-	return reader.OpenAtOffset(ctx, uint32(fileIndex), stream.Position)
-}
-
-// startFirstFile takes the position of the cursor, which is never within the header of a file.
-func (stream *stream) startFirstFile(ctx context.Context, reader *binlog.Reader, fileIndex, offset uint32) error {
-	if offset > mysqlevent.FileHeaderBytes || stream.Position == uint64(offset) {
-		stream.startFile(fileIndex, offset, 0)
-		return nil
-	}
-	files, err := reader.ListFiles(ctx)
-	index := slices.IndexFunc(files, func(file *pb.BinlogFile) bool { return file.FileIndex == fileIndex })
-	if err != nil || index < 0 {
-		return cmp.Or(err, fmt.Errorf("%w: file_index=%d", binlog.ErrPurged, fileIndex))
-	}
-	stream.startFile(fileIndex, uint32(stream.Position), files[index].FirstTransactionNumber)
-	return nil
+	return stream.reader.OpenAtOffset(ctx, uint32(fileIndex), stream.Position)
 }
 
 // startFile announces a position, and sends the part of the file's header that follows it.
-func (stream *stream) startFile(fileIndex, position uint32, firstNumber uint64) {
+func (stream *stream) startFile(ctx context.Context, fileIndex, position uint32) error {
 	now := time.Now()
-	stream.sink.WriteEvent(mysqlevent.MakeRotation(stream.source, binlog.FormatFileName(fileIndex), position, stream.ExpectsChecksum))
-	stream.sink.WriteEvent(mysqlevent.MakeFormatDescription(stream.source, now, position > mysqlevent.FirstPosition))
+	events := [][]byte{
+		mysqlevent.MakeRotation(stream.source, binlog.FormatFileName(fileIndex), position, stream.ExpectsChecksum),
+		mysqlevent.MakeFormatDescription(stream.source, now, position > mysqlevent.FirstPosition),
+	}
 	if position < mysqlevent.FileHeaderBytes {
-		stream.sink.WriteEvent(mysqlevent.MakePreviousGTIDs(stream.source, now, firstNumber))
+		files, err := stream.reader.ListFiles(ctx)
+		index := slices.IndexFunc(files, func(file *pb.BinlogFile) bool { return file.FileIndex == fileIndex })
+		if err != nil || index < 0 {
+			return cmp.Or(err, fmt.Errorf("%w: file_index=%d", binlog.ErrPurged, fileIndex))
+		}
+		events = append(events, mysqlevent.MakePreviousGTIDs(stream.source, now, files[index].FirstTransactionNumber))
+	}
+	for _, event := range events {
+		stream.sink.WriteEvent(event)
 	}
 	stream.fileIndex, stream.position, stream.ExpectsChecksum, stream.lastEventTime = fileIndex, max(position, mysqlevent.FileHeaderBytes), true, now
+	return nil
 }
 
+// sendBatch takes a batch of the announced file.
 func (stream *stream) sendBatch(batch binlog.Batch) {
-	if len(batch.Events) > 0 && batch.FileIndex != stream.fileIndex {
-		stream.startFile(batch.FileIndex, mysqlevent.FirstPosition, mysqlevent.ReadNumber(batch.Events))
-	}
 	position, oldPosition := uint32(batch.Offset), stream.position
 	mysqlevent.Seal(batch.Events, position)
 	for event, events := []byte(nil), batch.Events; len(events) > 0; position += uint32(len(event)) {
