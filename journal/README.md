@@ -50,7 +50,8 @@ it was written; [docs/](../docs/) describes the current product.
 
 ## Transactions and SQL
 
-- [row-origins](row-origins.md): tracing a row through changes of its primary key.
+- [lost-updates](lost-updates.md): one rule against lost updates, whatever key a row has.
+- [row-origins](row-origins.md): its predecessor, which traced a row through changes of its primary key.
 - [serial-order](serial-order.md): validating what writes and locking reads have read.
 - [canonical-view-text](canonical-view-text.md): one stored text that always binds the same columns.
 - [publication-checks](publication-checks.md): the checks that every new table version passes.

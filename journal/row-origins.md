@@ -1,5 +1,7 @@
 # A version records the origin of its row
 
+[One rule](lost-updates.md) has replaced this design.
+
 ## Problem
 
 Under `REPEATABLE READ`, a write fails if its row has changed since a plain read of it. The transaction knows both by their keys, and another client can change a key in between.

@@ -41,7 +41,9 @@ Order the transactions by serial timestamp; one without records has c. No clock 
 - **Retries and lost replies.** A repeated command finds its own timestamps, which it ignores; no other transaction has them. The marker of an aborted or delayed command only adds conflicts. All commands succeed before the primary key commits.
 - **Leader changes, splits, merges and snapshots** carry markers as they do share markers. Row locks play no part. A replica deletes a marker below the safe point, and rejects a command whose serial timestamp is below it, so all decide alike.
 - **A dropped index** keeps the markers of its readers, which a writer without its entries does not test. The first version without them is published after those readers have ended, and its activation is the `IndexDropTimestamp`.
-  A transaction that changes rows of the table, also by a cascade, is not backdated to before that. One that only reads it tests no marker as a writer, and is not backdated to before an index that it has read was complete.
+  Each value of it has a record in meta, written with the version, that holds the dropped definitions and the previous value. An older transaction that changes rows of the table, also by a cascade, follows that chain,
+  and marks the entries that it would have written (`dropped_index_marker`). It is not backdated past a missing record, a change of columns, or an entry that it cannot compute, and a deleted keyspace fails its command.
+  Records and keyspaces stay while a reader hold is older, on which only progress depends. One that only reads it tests no marker as a writer, and is not backdated to before an index that it has read was complete.
   An autocommit statement reads after it anyway. A truncation or a rename fails the transaction.
 - **An accepted loss** can lose a marker together with acknowledged commits.
 

@@ -550,3 +550,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [`AS OF` read the half-filled rows of a dropped table](old-disk-serves-half-filled-past-table.md)
 - [A view with new syntax passed the version gate](new-view-passes-version-gate.md)
 - [`GROUP BY` preferred a column of `USING` to an alias](group-by-alias-of-using-column.md)
+- [An index build on a child table failed a `SERIALIZABLE` deletion of a parent](child-index-build-fails-serializable-delete.md)

@@ -6,3 +6,5 @@
 - **Why no exemption is safe.** The statement equals one that moves two rows and refills their keys, which lost an update without the marks.
   Recording the former key instead of a mark was not built: it would not cover a client that inserts the read row again under the written key.
 - **State.** Open, since the lost update is worse.
+
+[The rule that replaced origins](../lost-updates.md) has since fixed the script: an increment overwrites nothing, and no index takes part in the check.

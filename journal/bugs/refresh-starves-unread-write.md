@@ -9,3 +9,5 @@
 - **Why no exemption is safe.** A refresh of two rows and an exchange of their contents can leave the same versions. Only the client knows which it has meant.
 - **Not built.** Locks after repeated failures would lose no update. But they must be held from the snapshot on, before the gateway knows whether the transaction is a retry or writes at all, so plain reads would block writers.
 - **State.** Open. With a `SELECT * ... FOR UPDATE` of the written row before its write, the script has no conflict in 30 attempts (measured).
+
+[The rule that replaced origins](../lost-updates.md) has since fixed the script: an increment overwrites nothing, and no index takes part in the check.

@@ -10,7 +10,9 @@
   A `REPLACE` of both new and existing keys encodes the unique values of its new rows once more (not measured).
 - **Test.** The script and `TestRefilledKeys`, in which the previous code loses an update in 3 of 600 histories (measured). The simulation does not run `sqltable`; its scenario for `replacement_mark` covers the use of the mark.
 
-## Open
+## The exchange
+
+[The rule that replaced origins](../lost-updates.md) has fixed this.
 
 `exchanging_replace_loses_update`: the value passes between two existing keys, and changes again before the reader commits. Neither the marks nor the values then relate the two rows.
 180f694d marked both keys, which [starved writers beside a rotation of ranks](one-commit-reinsertion-loses-updates.md) and was undone. An exchange of rows and a rotation of their ranks can be the same statement.

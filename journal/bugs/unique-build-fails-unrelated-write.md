@@ -5,3 +5,5 @@
 - **Cause.** `followSwitch` applies the new index to the earlier snapshot, in which row 1 has the value that row 2 has now.
 - **Why no exemption is safe.** In `serial_order.sql`, a client finds a read row by that value after the same changes, and overwrites it. The versions do not tell the two apart.
 - **State.** Open, since the lost update is worse. A retry has a snapshot with the index.
+
+[The rule that replaced origins](../lost-updates.md) has since fixed the script: an increment overwrites nothing, and no index takes part in the check.

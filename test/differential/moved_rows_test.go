@@ -72,21 +72,17 @@ type movedWorker struct {
 	subject, other *sql.Conn
 	totals         *movedCounts
 	movedLayout
-	// isInserted marks the positions whose rows were inserted since the snapshot, and isVacated those that a row has left since.
-	isInserted, isVacated map[int]bool
-	// snapshotPositions has, by latest position, the position that UPDATE statements have moved its row from.
-	snapshotPositions map[int]int
 	// rows and snapshot are indexed by identity.
 	rows, snapshot []modelRow
-	// isRead marks the rows of plain reads, and isStale those that no locking read has returned since.
-	isRead, isStale, isWritten map[int]bool
-	// isShownTwice is set once a plain read has shown a written row under its earlier key.
-	isShownTwice             bool
+	// isStale marks the rows of plain reads that no locking read has returned since. isOverwritten marks the written ones that were not only incremented.
+	isStale, isWritten, isOverwritten map[int]bool
+	// isKeyChanged marks the positions with a commit since the snapshot, and isKeyRead those of plain reads.
+	isKeyChanged, isKeyRead  map[int]bool
 	hasFailed, needsConflict bool
 }
 
-// TestMovedRows requires error 1213 if a transaction writes a row that has changed since a plain read of it, whatever its primary
-// key has become. It requires a commit if the transaction has read only other rows, however those have changed.
+// TestMovedRows requires error 1213 if a transaction overwrites a row that has changed since a plain read of it, whatever its primary key
+// has become, or increments it under the key of that read. It requires a commit wherever docs/sql.md promises one, and then the increments of both clients.
 func TestMovedRows(t *testing.T) {
 	runMovedHistories(t, (*movedWorker).changeRandomRows)
 }
@@ -190,10 +186,6 @@ func (*movedWorker) findRow(rows []modelRow, position int) (identity int) {
 func (worker *movedWorker) changeRow(identity, position int) string {
 	row := &worker.rows[identity]
 	text := fmt.Sprintf("UPDATE items SET position = %d, quantity = quantity + 1 WHERE position = %d", position, row.position)
-	if position != row.position {
-		worker.isVacated[row.position] = true
-		worker.isInserted[position], worker.snapshotPositions[position] = worker.isInserted[row.position], worker.snapshotPositions[row.position]
-	}
 	worker.storeRow(identity, position)
 	return text
 }
@@ -201,6 +193,7 @@ func (worker *movedWorker) changeRow(identity, position int) string {
 // storeRow increments a row in the model, and gives it position.
 func (worker *movedWorker) storeRow(identity, position int) {
 	row := &worker.rows[identity]
+	worker.isKeyChanged[row.position], worker.isKeyChanged[position] = true, true
 	row.position, row.quantity, row.isChanged = position, row.quantity+1, true
 }
 
@@ -209,8 +202,6 @@ func (worker *movedWorker) reinsertRows(identities []int, positions ...int) {
 	var texts []string
 	for index, identity := range identities {
 		texts = append(texts, fmt.Sprint("DELETE FROM items WHERE position = ", worker.rows[identity].position))
-		worker.isVacated[worker.rows[identity].position] = true
-		worker.isInserted[positions[index]], worker.snapshotPositions[positions[index]] = true, positions[index]
 		worker.storeRow(identity, positions[index])
 	}
 	if texts = append(texts, "INSERT "+worker.formatInsert(identities...)); worker.random.IntN(2) == 0 {
@@ -219,7 +210,7 @@ func (worker *movedWorker) reinsertRows(identities []int, positions ...int) {
 	worker.runOther(texts...)
 }
 
-// exchangeNames swaps two rows by statements that keep the primary keys, so only the unique index shows the move.
+// exchangeNames swaps two rows by statements that keep the primary keys, so only their names show the move.
 func (worker *movedWorker) exchangeNames(first, second int) {
 	firstPosition := worker.rows[first].position
 	worker.storeRow(first, worker.rows[second].position)
@@ -262,7 +253,7 @@ func (worker *movedWorker) changeRows(allowsReinsertion bool) {
 		worker.reinsertRows(identities[:1], worker.drawFreePosition())
 	case kind == 6 && allowsReinsertion:
 		worker.reinsertRows(identities[:2], secondPosition, firstPosition)
-	case kind <= 8 && worker.isNameUnique:
+	case kind <= 8 && worker.nameExpression != "":
 		worker.exchangeNames(first, second)
 	case kind <= 10:
 		// The quantities are small, so one row often gets the former quantity of another.
@@ -288,41 +279,38 @@ func (worker *movedWorker) readRow(identity int) {
 	position := worker.snapshot[identity].position
 	if !worker.isWritten[worker.findRow(worker.rows, position)] {
 		worker.runSubject(fmt.Sprint("SELECT quantity FROM items WHERE position = ", position))
-		worker.isRead[identity], worker.isStale[identity] = true, true
-		worker.isShownTwice = worker.isShownTwice || worker.isWritten[identity]
+		worker.isKeyRead[position], worker.isStale[identity] = true, true
 	}
 }
 
 func (worker *movedWorker) writeRow(identity int) {
-	answer := worker.runSubject("UPDATE items SET quantity = quantity + 1 WHERE " + worker.drawCondition(identity))
+	row, isIncrement := &worker.rows[identity], worker.random.IntN(3) == 0
+	row.quantity++
+	value := map[bool]string{true: "quantity + 1", false: fmt.Sprint(row.quantity)}[isIncrement]
+	answer := worker.runSubject("UPDATE items SET quantity = " + value + " WHERE " + worker.drawCondition(identity))
 	require.True(worker, worker.hasFailed || answer == "1", strings.Join(worker.trace, "\n"))
-	worker.isWritten[identity] = true
-	worker.needsConflict = worker.needsConflict || worker.isStale[identity] && worker.rows[identity].isChanged
+	worker.isWritten[identity], worker.isOverwritten[identity] = true, worker.isOverwritten[identity] || !isIncrement
+	hasMoved := row.position != worker.snapshot[identity].position
+	worker.needsConflict = worker.needsConflict || worker.isStale[identity] && row.isChanged && (!isIncrement || !hasMoved)
 }
 
 // allowsConflict reports whether docs/sql.md permits error 1213.
 func (worker *movedWorker) allowsConflict() bool {
-	hasReadRemovedRow := slices.ContainsFunc(slices.Collect(maps.Keys(worker.isRead)), func(identity int) bool { return worker.isVacated[worker.snapshot[identity].position] })
-	isPositionRead := func(position int) bool { return worker.isRead[worker.findRow(worker.snapshot, position)] }
+	hasReadChangedKey := slices.ContainsFunc(slices.Collect(maps.Keys(worker.isKeyRead)), func(position int) bool { return worker.isKeyChanged[position] })
 	for identity := range worker.isWritten {
-		row := worker.rows[identity]
-		// After exchangeNames, the row of a key continues two rows of the snapshot.
-		formerPosition := worker.snapshotPositions[row.position]
-		isKeyRead := isPositionRead(row.position) || formerPosition != worker.snapshot[identity].position && isPositionRead(formerPosition)
-		if row.isChanged && isKeyRead || worker.isInserted[row.position] && hasReadRemovedRow {
+		if row := worker.rows[identity]; row.isChanged && (worker.isKeyRead[row.position] || worker.isOverwritten[identity] && hasReadChangedKey) {
 			return true
 		}
 	}
-	return worker.isShownTwice
+	return false
 }
 
 func (worker *movedWorker) resetRows() {
-	worker.rows, worker.trace, worker.hasFailed, worker.needsConflict, worker.isShownTwice = nil, nil, false, false, false
-	worker.isRead, worker.isStale, worker.isWritten = map[int]bool{}, map[int]bool{}, map[int]bool{}
-	worker.isInserted, worker.isVacated, worker.snapshotPositions = map[int]bool{}, map[int]bool{}, map[int]int{}
+	worker.rows, worker.trace, worker.hasFailed, worker.needsConflict = nil, nil, false, false
+	worker.isOverwritten, worker.isStale, worker.isWritten = map[int]bool{}, map[int]bool{}, map[int]bool{}
+	worker.isKeyChanged, worker.isKeyRead = map[int]bool{}, map[int]bool{}
 	identities := worker.random.Perm(movedRowCount)
 	for _, position := range worker.random.Perm(movedKeyCount)[:movedRowCount] {
-		worker.snapshotPositions[position] = position
 		worker.rows = append(worker.rows, modelRow{position: position, quantity: worker.random.IntN(3)})
 	}
 	worker.snapshot = slices.Clone(worker.rows)
@@ -362,6 +350,12 @@ func (worker *movedWorker) checkHistory(runChanges func(*movedWorker)) {
 	}
 	worker.runSubject("COMMIT")
 	worker.checkOutcome()
+	for identity := range worker.isWritten {
+		if row := worker.rows[identity]; !worker.hasFailed {
+			actual := worker.getAnswer(worker.other, fmt.Sprint("SELECT quantity FROM items WHERE position = ", row.position))
+			require.Equal(worker, fmt.Sprint(row.quantity), actual, strings.Join(worker.trace, "\n"))
+		}
+	}
 }
 
 func (worker *movedWorker) checkOutcome() {
@@ -374,7 +368,7 @@ func (worker *movedWorker) checkOutcome() {
 	case !worker.allowsConflict():
 		if worker.totals.requiredCommits.Add(1); worker.hasFailed {
 			worker.totals.needlessConflicts.Add(1)
-			worker.Errorf("error 1213, although no plain read has shown a written row:\n%s", strings.Join(worker.trace, "\n"))
+			worker.Errorf("error 1213, although the rule permits none:\n%s", strings.Join(worker.trace, "\n"))
 		}
 	}
 }

@@ -17,8 +17,6 @@ func (worker *movedWorker) refillAmongChanges() {
 	identities := worker.random.Perm(movedRowCount)
 	usesReplace := worker.isNameUnique && worker.random.IntN(2) == 0
 	clearsNames := worker.nameExpression != "" && worker.random.IntN(2) == 0
-	// Only the names show the effect of exchangeNames.
-	worker.isNameUnique = worker.isNameUnique && !clearsNames
 	for range worker.random.IntN(2) {
 		worker.changeRows(true)
 	}
@@ -37,7 +35,7 @@ func (worker *movedWorker) refillAmongChanges() {
 		worker.runOther("UPDATE items SET name = NULL")
 		worker.nameExpression = ""
 		for identity := range worker.rows {
-			worker.rows[identity].isChanged = true
+			worker.rows[identity].isChanged, worker.isKeyChanged[worker.rows[identity].position] = true, true
 		}
 	}
 }
@@ -48,13 +46,13 @@ func (worker *movedWorker) refillPosition(first, second int, usesReplace bool) {
 	worker.runOther(fmt.Sprint("DELETE FROM items WHERE position = ", secondPosition))
 	verb, firstInsert, suffix := "REPLACE ", worker.formatInsert(first), ""
 	if usesReplace {
-		worker.storeInsertedRow(first, freePosition)
+		worker.storeRow(first, freePosition)
 		firstInsert = worker.formatInsert(first)
 	} else {
 		verb, suffix = "INSERT ", fmt.Sprint(" ON DUPLICATE KEY UPDATE quantity = quantity + 1, position = ", freePosition)
 		worker.changeRow(first, freePosition)
 	}
-	worker.storeInsertedRow(second, firstPosition)
+	worker.storeRow(second, firstPosition)
 	secondInsert := worker.formatInsert(second)
 	_, firstTuple, _ := strings.Cut(firstInsert, "VALUES ")
 	_, secondTuple, _ := strings.Cut(secondInsert, "VALUES ")
@@ -75,7 +73,7 @@ func (worker *movedWorker) shiftRows(identities []int) {
 	position := worker.drawFreePosition()
 	for _, identity := range identities {
 		formerPosition := worker.rows[identity].position
-		worker.storeInsertedRow(identity, position)
+		worker.storeRow(identity, position)
 		position = formerPosition
 	}
 	first, order := identities[0], slices.Clone(identities)
@@ -87,10 +85,4 @@ func (worker *movedWorker) shiftRows(identities []int) {
 	}
 	worker.runOther(fmt.Sprintf("%s, (%d, %d, NULL)", text, row.position, row.quantity),
 		fmt.Sprintf("UPDATE items SET name = %s WHERE position = %d", worker.formatName(first), row.position))
-}
-
-// storeInsertedRow records in the model that a row was deleted, and inserted again at position.
-func (worker *movedWorker) storeInsertedRow(identity, position int) {
-	worker.isVacated[worker.rows[identity].position], worker.isInserted[position], worker.snapshotPositions[position] = true, true, position
-	worker.storeRow(identity, position)
 }

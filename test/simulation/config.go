@@ -71,16 +71,20 @@ type Workload struct {
 	CommitsChildAfterParentTimestamp bool
 	// ReplacesLocks runs runLockReplacements. It requires SessionCount = 0.
 	ReplacesLocks bool
+	// RacesIndexDrops runs runIndexDropRaces.
+	RacesIndexDrops bool
 	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
 	MovesRows bool
 	// WritesBeforePlainRead makes those transactions also write a moved row before they record their plain read.
 	WritesBeforePlainRead bool
 	// LocksBeforePlainRead makes them lock and reread it instead.
 	LocksBeforePlainRead bool
+	// MovesBeforePlainRead makes them change its primary key again instead.
+	MovesBeforePlainRead bool
 	// SwapsRows moves the rows by updates of their primary keys.
 	SwapsRows bool
-	// MovesUniqueNames moves them by updates in place, and declares their names unique.
-	MovesUniqueNames bool
+	// MovesRowsInPlace moves them by updates of the other columns.
+	MovesRowsInPlace bool
 	// SwitchStallProbability is the share of that table's explicit transactions that keep their version for up to 2 s.
 	SwitchStallProbability float64
 	// IsolatesKeyspaces keeps locks in further tables from being resolved during garbage collections. It requires that no meta node has a fault.

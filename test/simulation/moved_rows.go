@@ -13,7 +13,6 @@ import (
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/rpc/pb"
 )
 
 const (
@@ -93,7 +92,7 @@ func (table *movedTable) replaceRow(ctx context.Context, stored item) (replaced 
 	if replaced, _, err = transaction.Get(ctx, rowKey); err != nil {
 		return nil, err
 	}
-	if !table.world.config.MovesUniqueNames {
+	if !table.world.config.MovesRowsInPlace {
 		requireNoError(transaction.Delete(rowKey))
 	}
 	requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, stored)))
@@ -130,12 +129,10 @@ func (table *movedTable) swapRows(ctx context.Context) error {
 		return transaction.Commit(ctx, nil)
 	}
 	var moved [2]item
-	origins := []*pb.RowOrigin{transaction.GetRowOrigin(rowKeys[1]), transaction.GetRowOrigin(rowKeys[0])}
 	for index, rowKey := range rowKeys {
 		moved[index] = table.decodeItem(tuples[1-index])
 		moved[index].value++
 		requireNoError(transaction.Put(rowKey, table.encodeItem(rowKey, moved[index])))
-		transaction.SetRowOrigin(rowKey, origins[index])
 	}
 	if err = transaction.Commit(ctx, nil); err == nil {
 		table.recordCommit(moved[0])
@@ -144,16 +141,10 @@ func (table *movedTable) swapRows(ctx context.Context) error {
 	return err
 }
 
-func (table *movedTable) hashUniqueValues(_ context.Context, _, tuple []byte) ([]uint64, error) {
-	if !table.world.config.MovesUniqueNames {
-		return nil, nil
-	}
-	return []uint64{uint64(table.decodeItem(tuple).name)}, nil
-}
-
 var errRowAbsent = errors.New("the row does not exist")
 
-// rewriteMovedRow writes the unchanged latest version of the row with name, unless that has the key readKey. With LocksBeforePlainRead, it rereads that.
+// rewriteMovedRow writes the unchanged latest version of the row with name, unless that has the key readKey. With LocksBeforePlainRead, it rereads that,
+// and with MovesBeforePlainRead it moves it again.
 func (table *movedTable) rewriteMovedRow(ctx context.Context, transaction *txn.Transaction, readKey []byte, name int) error {
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 	transaction.BeginStatement()
@@ -167,8 +158,25 @@ func (table *movedTable) rewriteMovedRow(ctx context.Context, transaction *txn.T
 			transaction.RecordLockedRow(rowKey, true)
 			return transaction.LockReadRow(rowKey)
 		}
+		if table.world.config.MovesBeforePlainRead {
+			return table.swapOwnRow(ctx, transaction, readKey, rowKey, tuple)
+		}
+		transaction.RecordOverwrite(rowKey)
 		return transaction.Put(rowKey, tuple)
 	})
+}
+
+// swapOwnRow exchanges the row with rowKey and tuple with a random other one, and changes neither.
+// It spares readKey, whose plain read would otherwise show the transaction's own row.
+func (table *movedTable) swapOwnRow(ctx context.Context, transaction *txn.Transaction, readKey, rowKey, tuple []byte) error {
+	otherKey := table.drawRowKey()
+	otherTuple, isFound, err := transaction.Get(ctx, otherKey)
+	if !isFound || slices.Equal(otherKey, rowKey) || slices.Equal(otherKey, readKey) {
+		return err
+	}
+	transaction.RecordRemoval(rowKey)
+	transaction.RecordRemoval(otherKey)
+	return cmp.Or(transaction.Put(otherKey, table.encodeItem(otherKey, table.decodeItem(tuple))), transaction.Put(rowKey, table.encodeItem(rowKey, table.decodeItem(otherTuple))))
 }
 
 func (table *movedTable) incrementRow(ctx context.Context) error {
@@ -184,13 +192,12 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 	}
 	next := table.decodeItem(shown)
 	next.value++
-	if config := table.world.config; config.WritesBeforePlainRead || config.LocksBeforePlainRead {
+	if config := table.world.config; config.WritesBeforePlainRead || config.LocksBeforePlainRead || config.MovesBeforePlainRead {
 		if err := table.rewriteMovedRow(ctx, transaction, readKey, next.name); err != nil {
 			return err
 		}
 		transaction.BeginStatement()
 	}
-	transaction.AddRowHasher(keyspaceID, table.hashUniqueValues)
 	transaction.RecordSnapshotRow(readKey)
 	_ = table.sleep(ctx, table.world.drawDuration(0, maxMovingStatementGap))
 
@@ -203,6 +210,7 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 		if !slices.Equal(rowKey, readKey) {
 			table.world.statistics.MovedWriteCount++
 		}
+		transaction.RecordOverwrite(rowKey)
 		return transaction.Put(rowKey, table.encodeItem(rowKey, next))
 	})
 	if err != nil || !transaction.HasWrites() {

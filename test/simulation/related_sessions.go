@@ -64,7 +64,7 @@ func (session *sqlSession) changeRelatedRow(parent context.Context, tableName st
 		stallSometimes()
 		_, err = table.DeleteRow(ctx, &rows[0].stored)
 	case tableName == childTableName:
-		_, err = table.UpdateRow(ctx, &rows[0].stored, values, []int{rewrittenCode}, acceptRow)
+		_, err = table.UpdateRow(ctx, &rows[0].stored, values, sqltable.AssignedColumns{Indexes: []int{rewrittenCode}, OverwrittenIndexes: []int{rewrittenCode}}, acceptRow)
 	}
 	if err != nil || session.statement.Apply(ctx) != nil || !transaction.HasWrites() {
 		return false

@@ -201,7 +201,7 @@ func (session *sqlSession) writeRow(ctx *sql.Context, table *sqltable.Table, row
 		_, err = table.DeleteRow(ctx, &rows[0].stored)
 		return absentValue, err
 	default:
-		_, err = table.UpdateRow(ctx, &rows[0].stored, values, []int{rewrittenCode, rewrittenValue}, acceptRow)
+		_, err = table.UpdateRow(ctx, &rows[0].stored, values, sqltable.AssignedColumns{Indexes: []int{rewrittenCode, rewrittenValue}, OverwrittenIndexes: []int{rewrittenCode, rewrittenValue}}, acceptRow)
 	}
 	return fmt.Sprint(values[rewrittenValue]), err
 }

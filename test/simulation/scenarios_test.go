@@ -306,6 +306,11 @@ var scenarios = map[string]scenario{
 		adjust:    func(config *Config) { config.ReplacesLocks, config.SessionCount, config.RowCount = true, 0, 4 },
 		getCounts: func(total Statistics) []int { return []int{total.ReplacedLockCount} },
 	},
+	"backdated_writers_of_dropped_indexes": {
+		faults:    Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
+		adjust:    func(config *Config) { config.RacesIndexDrops, config.SessionCount, config.RowCount = true, 0, 4 },
+		getCounts: func(total Statistics) []int { return []int{total.SerialCommitCount} },
+	},
 	"moved_rows": {
 		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
 		adjust: func(config *Config) {
@@ -322,10 +327,10 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
 	},
-	"moved_unique_values": {
+	"rows_moved_in_place": {
 		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
 		adjust: func(config *Config) {
-			config.MovesRows, config.MovesUniqueNames, config.SessionCount, config.RowCount = true, true, 0, 4
+			config.MovesRows, config.MovesRowsInPlace, config.SessionCount, config.RowCount = true, true, 0, 4
 		},
 		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
 	},
@@ -333,6 +338,13 @@ var scenarios = map[string]scenario{
 		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
 		adjust: func(config *Config) {
 			config.MovesRows, config.SwapsRows, config.LocksBeforePlainRead, config.SessionCount, config.RowCount = true, true, true, 0, 4
+		},
+		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
+	},
+	"rows_moved_again": {
+		faults: Faults{FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1},
+		adjust: func(config *Config) {
+			config.MovesRows, config.SwapsRows, config.MovesBeforePlainRead, config.SessionCount, config.RowCount = true, true, true, 0, 4
 		},
 		getCounts: func(total Statistics) []int { return []int{total.IncrementCount, total.MovedWriteCount} },
 	},

@@ -264,6 +264,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.ReadsVersions {
 		world.startClient(checker.runVersionReads)
 	}
+	if world.config.RacesIndexDrops {
+		world.startClient(checker.runIndexDropRaces)
+	}
 	if world.config.MovesRows {
 		world.startClient(checker.runMovedRows)
 	}

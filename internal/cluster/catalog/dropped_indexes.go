@@ -4,6 +4,7 @@ package catalog
 // No answer depends on these records: a read of a deleted keyspace fails.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"fmt"
@@ -64,7 +65,7 @@ func (catalog *Catalog) listReadKeyspaces(ctx context.Context, currentTimestamp 
 			isRead[keyspaceID] = true
 		}
 	}
-	return isRead, err
+	return isRead, cmp.Or(err, catalog.addBackdatedReaders(ctx, isRead))
 }
 
 // addIndexRemoval drops the keyspace of an index of table, or keeps it for its readers.

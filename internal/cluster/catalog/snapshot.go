@@ -29,11 +29,16 @@ func setReadTimestamps(current, next *pb.Table) {
 		}
 	}
 	for _, index := range current.GetIndexes() {
-		isDropping := index.State == pb.IndexState_INDEX_STATE_WRITE_ONLY && index.PublicTimestamp != 0
-		if index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(next, index.KeyspaceId) || isDropping && !hasWritableIndex(next, index.KeyspaceId) {
+		if isBeingDropped(index, next) {
 			next.IndexDropTimestamp = next.ActivationTimestamp
 		}
 	}
+}
+
+// isBeingDropped reports whether next ends the reads of an index of the previous version, or the additions to one that was read.
+func isBeingDropped(index *pb.Index, next *pb.Table) bool {
+	wasPublic := index.State == pb.IndexState_INDEX_STATE_WRITE_ONLY && index.PublicTimestamp != 0
+	return index.State == pb.IndexState_INDEX_STATE_PUBLIC && !hasPublicIndex(next, index.KeyspaceId) || wasPublic && !hasWritableIndex(next, index.KeyspaceId)
 }
 
 func hasWritableIndex(table *pb.Table, keyspaceID uint32) bool {

@@ -221,6 +221,9 @@ func (catalog *Catalog) addVersion(ctx context.Context, pending *change, current
 	next.ActivationTimestamp = activationTimestamp
 	setReadTimestamps(current, next)
 	pruneUnverifiedMarks(next)
+	if err := addIndexDrop(pending, current, next); err != nil {
+		return err
+	}
 	if err := catalog.addKeyspaceChanges(ctx, pending, current, next, activationTimestamp); err != nil {
 		return err
 	}

@@ -119,8 +119,8 @@ var KeyspaceLinks = Feature{Name: "garbage collection beside an unavailable rang
 // PrefixMarkers covers pb.PrefixMarking and pb.PendingWrites.
 var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
 
-// RowOrigins covers pb.Mutation.Origin and pb.GetRequest.HistoryTimestamp.
-var RowOrigins = Feature{Name: "the origin of a row", MinVersion: 7}
+// NoRowOrigins means that no gateway needs pb.Mutation.Origin or sends pb.GetRequest.HistoryTimestamp.
+var NoRowOrigins = Feature{Name: "versions without row origins", MinVersion: 8}
 
 // IgnoredRollbacks means that no gateway rejects a row because of a job that is rolling back.
 var IgnoredRollbacks = Feature{Name: "the early reply of a job that has timed out", MinVersion: 7}

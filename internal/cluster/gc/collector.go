@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
@@ -55,8 +56,14 @@ func makeRetirementKey(keyspaceID uint32) string {
 
 // HasSnapshotBefore reports whether the reader hold of a client is below timestamp. Holds lag by about maintenanceInterval.
 func HasSnapshotBefore(ctx context.Context, metadata metakv.Store, timestamp uint64) (bool, error) {
+	oldestHold, err := ReadOldestHold(ctx, metadata)
+	return oldestHold < timestamp, err
+}
+
+// ReadOldestHold returns the lowest reader hold, or math.MaxUint64.
+func ReadOldestHold(ctx context.Context, metadata metakv.Store) (uint64, error) {
 	_, holds, err := listNumbers(ctx, metadata, metakv.ReaderHoldPrefix)
-	return len(holds) > 0 && slices.Min(holds) < timestamp, err
+	return slices.Min(append(holds, math.MaxUint64)), err
 }
 
 // History is the part of the catalog that the garbage collector needs.
@@ -158,14 +165,11 @@ func (collector *garbageCollector) collectOnce(ctx context.Context) (rangeCount 
 	if err != nil {
 		return 0, err
 	}
-	_, holds, err := listNumbers(ctx, collector.metadata, metakv.ReaderHoldPrefix)
+	oldestHold, err := ReadOldestHold(ctx, collector.metadata)
 	if err != nil {
 		return 0, err
 	}
-	safePoint := keys.AddDuration(currentTimestamp, -collector.retention)
-	for _, hold := range holds {
-		safePoint = min(safePoint, hold)
-	}
+	safePoint := min(keys.AddDuration(currentTimestamp, -collector.retention), oldestHold)
 	retired, retirementTimestamps, err := listNumbers(ctx, collector.metadata, RetiredKeyspacePrefix)
 	if err != nil {
 		return 0, err

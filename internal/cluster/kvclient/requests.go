@@ -228,7 +228,7 @@ func (client *Client) sendGetRequests(ctx context.Context, request *pb.GetReques
 		Keys: sortedKeys, asksFollower: len(sortedKeys) == 1,
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			return &pb.KVRequest{Request: &pb.KVRequest_Get{Get: &pb.GetRequest{
-				Timestamp: request.Timestamp, ForcedListTimestamp: request.ForcedListTimestamp, HistoryTimestamp: request.HistoryTimestamp,
+				Timestamp: request.Timestamp, ForcedListTimestamp: request.ForcedListTimestamp,
 				Keys: sortedKeys[first:end], LaterTransactions: slices.Concat(request.LaterTransactions, laterByFirstIndex[first]),
 				IsVersionsOnly: request.IsVersionsOnly, IncludesShares: request.IncludesShares, PendingWrites: request.PendingWrites, MaxBytes: uint32(maxBytesPerKey * (end - first)),
 			}}}

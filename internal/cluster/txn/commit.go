@@ -74,7 +74,7 @@ func (transaction *Transaction) commitWrites(ctx context.Context, writes *btree.
 	if err != nil {
 		return err
 	}
-	if err := transaction.checkMovedRows(ctx); err != nil {
+	if err := transaction.checkOverwrittenRows(ctx, func(rowKey []byte) bool { return writes.Has(write{key: rowKey}) }); err != nil {
 		return err
 	}
 	commit, err := newCommitter(transaction, writes)
@@ -190,8 +190,8 @@ func newCommitter(transaction *Transaction, writes *btree.BTreeG[write]) (*commi
 // makeMutation adds the timestamps from which buffered conflicts.
 func (commit *committer) makeMutation(buffered write, hasShareMarkers bool) *pb.Mutation {
 	mutation, startTimestamp := buffered.makeMutation(), commit.transaction.identity.timestamp
-	if commit.transaction.client.hasRowOrigins() {
-		mutation.Origin = buffered.getStoredOrigin()
+	if buffered.isReplacement && !commit.kv.Gate.IsEnabled(clusterversion.NoRowOrigins) {
+		mutation.Origin = &pb.RowOrigin{}
 	}
 	if hasShareMarkers && buffered.isRow && !buffered.isShared && buffered.exclusiveTimestamp != buffered.readTimestamp {
 		mutation.ExclusiveTimestamp = buffered.exclusiveTimestamp
@@ -339,7 +339,7 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 	}
 	return commit.kv.SendForKeys(ctx, kvclient.KeyOperation{
 		Keys:          commit.keys[pageFirst:pageEnd],
-		GetValueBytes: func(index int) int { return getValueBytes(mutations[index]) },
+		GetValueBytes: func(index int) int { return len(mutations[index].Value) },
 		BuildRequest: func(first, end int) *pb.KVRequest {
 			addSendCount(first, end, 1)
 			request := &pb.KVRequest{Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
@@ -367,10 +367,6 @@ func (commit *committer) prewritePage(ctx context.Context, pageFirst, pageEnd in
 			return false, err
 		},
 	})
-}
-
-func getValueBytes(mutation *pb.Mutation) int {
-	return len(mutation.Value) + len(mutation.Origin.GetFormerKey())
 }
 
 // addRowLockCheck keeps the prewrite of keys[first:end] from failing a transaction that holds one of their row locks.

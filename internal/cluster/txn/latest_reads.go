@@ -85,6 +85,8 @@ type latestReads struct {
 	// finishedCount records belong to earlier statements, and take sizeBytes.
 	finishedCount, sizeBytes int
 	duplicateCount           int
+	// omittedPrefixes has the longest marked prefix of each argument of RecordOmittedEntry.
+	omittedPrefixes map[string]struct{}
 }
 
 // AddReadRecord makes record part of the current statement. It is not called concurrently with another method.

@@ -41,7 +41,7 @@ func (commit *committer) tryOnePhase(ctx context.Context, checkTimestamp func(ui
 		return 0, transaction.confirmSnapshot(ctx)
 	}
 	keyCount, err := commit.kv.CountFirstKeys(ctx, kvclient.KeyOperation{
-		Keys: commit.keys, GetValueBytes: func(index int) int { return getValueBytes(commit.mutations[index]) },
+		Keys: commit.keys, GetValueBytes: func(index int) int { return len(commit.mutations[index].Value) },
 	})
 	if err != nil {
 		return 0, convertError(err)

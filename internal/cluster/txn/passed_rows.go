@@ -17,8 +17,6 @@ type passedRows struct {
 	hasStoredRead bool
 	// hasLatestRead is set if a write or a locking read has used one of the rows.
 	hasLatestRead bool
-	// hasSnapshotRead is set if a plain read has used any buffered row.
-	hasSnapshotRead bool
 }
 
 var errRowChanged = &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"}
@@ -34,7 +32,6 @@ func (view View) recordPassedRow(rowKey []byte) {
 	if transaction.writes == nil {
 		return
 	}
-	state.passedRows.hasSnapshotRead = state.passedRows.hasSnapshotRead || view.isSnapshot
 	buffered, _ := transaction.writes.Get(write{key: rowKey})
 	if !buffered.isRow || view.isSnapshot && state.snapshotTimestamp <= buffered.readTimestamp {
 		return
@@ -65,12 +62,6 @@ func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
 	passed := state.passedRows
 	state.passedRows = passedRows{}
 	transaction.mutex.Unlock()
-	if passed.hasSnapshotRead {
-		// The snapshot would show a moved row under both keys.
-		if err := transaction.checkMovedRows(ctx); err != nil {
-			return err
-		}
-	}
 	if len(passed.byKey) == 0 || len(passed.byKey) == 1 && !passed.hasStoredRead && !passed.hasLatestRead {
 		return nil
 	}

@@ -129,8 +129,11 @@ func (transaction *Transaction) recordPageRead(request *pb.ScanRequest, unreadSp
 	transaction.recordSpanRead(span, page)
 }
 
-// advanceSnapshot moves a serializable transaction to a new snapshot if its reads have the same results there.
-func (transaction *Transaction) advanceSnapshot(ctx context.Context, checkSnapshot func(uint64) error) error {
+// AdvanceSnapshot moves a serializable transaction to a new snapshot, subject to checkSnapshot. It returns a *ConflictError
+// unless its reads have the same results there.
+func (transaction *Transaction) AdvanceSnapshot(ctx context.Context, checkSnapshot func(timestamp uint64) error) error {
+	ctx, cancel := transaction.makeOperationContext(ctx)
+	defer cancel()
 	issued, err := transaction.client.issueIdentity(ctx)
 	if err == nil {
 		err = checkSnapshot(issued.timestamp)
@@ -156,9 +159,7 @@ func (transaction *Transaction) validateWithoutWrites(ctx context.Context) error
 	if transaction.reads == nil || !transaction.reads.isAlwaysValidated {
 		return transaction.confirmReads(ctx)
 	}
-	ctx, cancel := transaction.makeOperationContext(ctx)
-	defer cancel()
-	return transaction.advanceSnapshot(ctx, func(uint64) error { return nil })
+	return transaction.AdvanceSnapshot(ctx, func(uint64) error { return nil })
 }
 
 func (commit *committer) validateReads(ctx context.Context, commitTimestamp uint64) error {

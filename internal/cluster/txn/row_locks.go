@@ -114,9 +114,7 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 	case transaction.reads == nil:
 		return ErrStatementOutdated
 	default:
-		ctx, cancel := transaction.makeOperationContext(ctx)
-		defer cancel()
-		return transaction.advanceSnapshot(ctx, checkSnapshot)
+		return transaction.AdvanceSnapshot(ctx, checkSnapshot)
 	}
 }
 

@@ -55,6 +55,30 @@ type serialOrder struct {
 	hasMarked bool
 }
 
+// RecordOmittedEntry declares that the transaction would have written entry if its index had not been dropped.
+func (transaction *Transaction) RecordOmittedEntry(entry []byte) {
+	reads, prefix := &transaction.latestReads, string(entry[:min(len(entry), keys.PrefixLength+prefixLengths[len(prefixLengths)-1])])
+	if reads.omittedPrefixes == nil {
+		reads.omittedPrefixes = map[string]struct{}{}
+	}
+	if _, isPresent := reads.omittedPrefixes[prefix]; !isPresent {
+		reads.omittedPrefixes[prefix], reads.sizeBytes = struct{}{}, reads.sizeBytes+snapshotRowBytes
+	}
+}
+
+// listChangedKeys returns ascending keys that have the prefixes of all keys that the transaction changes, also in dropped indexes.
+func (commit *committer) listChangedKeys() (changedKeys [][]byte) {
+	for _, written := range commit.mutations {
+		if !isLock(written) {
+			changedKeys = append(changedKeys, written.Key)
+		}
+	}
+	for prefix := range commit.transaction.latestReads.omittedPrefixes {
+		changedKeys = append(changedKeys, []byte(prefix))
+	}
+	return sortDistinctKeys(changedKeys)
+}
+
 // planSerialOrder follows selectGaps.
 func (commit *committer) planSerialOrder(commonTimestamp uint64) {
 	transaction := commit.transaction
@@ -176,18 +200,19 @@ func (commit *committer) markPrefixes(ctx context.Context, serialTimestamp, comm
 		unsentReads[string(prefix)] = &pb.Mutation{Key: prefix, IsPrefixRead: true}
 	}
 	var previousKey []byte
-	for _, written := range commit.mutations {
-		if serialTimestamp == commitTimestamp || isLock(written) {
-			continue
-		}
+	var changedKeys [][]byte
+	if serialTimestamp != commitTimestamp {
+		changedKeys = commit.listChangedKeys()
+	}
+	for _, changedKey := range changedKeys {
 		for _, length := range prefixLengths {
-			if length += keys.PrefixLength; length <= len(written.Key) && !bytes.HasPrefix(previousKey, written.Key[:length]) {
-				prefix := written.Key[:length]
+			if length += keys.PrefixLength; length <= len(changedKey) && !bytes.HasPrefix(previousKey, changedKey[:length]) {
+				prefix := changedKey[:length]
 				page[string(prefix)] = &pb.Mutation{Key: prefix, IsPrefixWritten: true, IsPrefixRead: unsentReads[string(prefix)] != nil}
 				delete(unsentReads, string(prefix))
 			}
 		}
-		if previousKey = written.Key; len(page) >= pageKeyCount {
+		if previousKey = changedKey; len(page) >= pageKeyCount {
 			if err := commit.sendMarkers(ctx, page, marking); err != nil {
 				return err
 			}

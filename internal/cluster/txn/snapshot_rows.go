@@ -21,8 +21,8 @@ const (
 // snapshotRead describes the reads of a row or of a whole table. Statements have numbers from 1, and 0 stands for none.
 type snapshotRead struct {
 	// timestamp is that of the snapshot, or 0 if only a locking read has returned the row.
-	timestamp                     uint64
-	firstStatement, lastStatement uint32
+	timestamp     uint64
+	lastStatement uint32
 	// rereadStatement is the last locking read that has returned the row.
 	rereadStatement uint32
 }
@@ -34,14 +34,9 @@ type snapshotRows struct {
 	// timestamps are those of the snapshots that have shown a row. They ascend.
 	timestamps             []uint64
 	finishedStatementCount uint32
-	// hashers has the arguments of AddRowHasher by keyspace id.
-	hashers map[uint32][]RowHasher
-	// writes has the written rows that may have changed since a snapshot, by their stored keys.
-	writes map[string]rowWrite
-	// uncheckedKeys has, by keyspace id, the keys of writes without isChecked.
-	uncheckedKeys map[uint32][][]byte
-	movedRows     map[movedRow]struct{}
-	sizeBytes     int
+	// tables is indexed by keyspace id.
+	tables    map[uint32]*tableRows
+	sizeBytes int
 }
 
 func (rows *snapshotRows) getStatementNumber() uint32 { return rows.finishedStatementCount + 1 }
@@ -64,7 +59,6 @@ func (rows *snapshotRows) setRead(rowKey []byte, read snapshotRead) {
 // extendRead returns read with the current statement and with timestamp.
 func (rows *snapshotRows) extendRead(read snapshotRead, timestamp uint64) snapshotRead {
 	read.timestamp, read.lastStatement = timestamp, rows.getStatementNumber()
-	read.firstStatement = cmp.Or(read.firstStatement, read.lastStatement)
 	return read
 }
 
@@ -84,6 +78,7 @@ func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRo
 		// The client has seen its own version.
 	case len(rows.byKey) < MaxSnapshotRowCount:
 		rows.setRead(rowKey, rows.extendRead(rows.byKey[string(rowKey)], state.snapshotTimestamp))
+		rows.getTable(keys.GetKeyspaceID(rowKey)).lastReadStatement = rows.getStatementNumber()
 	default:
 		transaction.RecordSnapshotScan(keys.GetKeyspaceID(rowKey))
 		return false
@@ -95,6 +90,7 @@ func (transaction *Transaction) RecordSnapshotRow(rowKey []byte) (needsFurtherRo
 func (transaction *Transaction) RecordSnapshotScan(keyspaceID uint32) {
 	state := transaction.interactive
 	read := state.snapshotRows.byKeyspaceID[keyspaceID]
+	state.snapshotRows.getTable(keyspaceID).lastReadStatement = state.snapshotRows.getStatementNumber()
 	state.snapshotRows.byKeyspaceID[keyspaceID] = state.snapshotRows.extendRead(read, cmp.Or(read.timestamp, state.snapshotTimestamp))
 }
 
@@ -102,7 +98,8 @@ func (transaction *Transaction) RecordSnapshotScan(keyspaceID uint32) {
 func (transaction *Transaction) RecordSnapshotKeyspace(keyspaceID uint32) {
 	if state := transaction.interactive; state != nil && len(state.snapshotRows.timestamps) > 0 {
 		rows := &state.snapshotRows
-		rows.byKeyspaceID[keyspaceID] = snapshotRead{timestamp: rows.timestamps[0], firstStatement: 1, lastStatement: rows.getStatementNumber()}
+		rows.byKeyspaceID[keyspaceID] = snapshotRead{timestamp: rows.timestamps[0], lastStatement: rows.getStatementNumber()}
+		rows.getTable(keyspaceID).lastReadStatement = rows.getStatementNumber()
 	}
 }
 

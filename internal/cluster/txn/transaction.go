@@ -40,8 +40,8 @@ type write struct {
 	isRowCopy bool
 	// isShared marks a lock of ShareRows.
 	isShared bool
-	// origin is nil for a deletion, a lock, and a row that was stored under key.
-	origin *pb.RowOrigin
+	// isReplacement marks a row that follows the transaction's deletion of another one with its key. Delete with clusterversion.NoRowOrigins.
+	isReplacement bool
 	// changedIndexes, unless nil, lists the only fields in which value differs from the stored row.
 	changedIndexes []int
 	// readTimestamp is that of the oldest read from which the write may derive, or 0 in a speculative transaction.
@@ -56,7 +56,7 @@ func (buffered write) isConflictChecked() bool {
 }
 
 func (buffered write) getSizeBytes() int {
-	return len(buffered.key) + len(buffered.value) + len(buffered.origin.GetFormerKey()) + writeOverheadBytes
+	return len(buffered.key) + len(buffered.value) + writeOverheadBytes
 }
 
 // Transaction buffers its writes until Commit. It is safe for concurrent
@@ -194,11 +194,9 @@ func (transaction *Transaction) addWrite(added write) error {
 		transaction.writes = newWriteBuffer()
 	}
 	previous, isPresent := transaction.writes.Get(added)
-	added.origin = added.inheritOrigin(previous)
+	added.isReplacement = added.isRow && (previous.isReplacement || previous.operation == pb.Operation_OPERATION_DELETE)
 	sizeBytes := transaction.sizeBytes + added.getSizeBytes()
-	readTimestamp := transaction.getReadTimestamp(added, previous)
-	transaction.interactive.recordRowWrite(added, previous, readTimestamp)
-	added.readTimestamp = readTimestamp
+	added.readTimestamp = transaction.getReadTimestamp(added, previous)
 	added.exclusiveTimestamp = cmp.Or(added.exclusiveTimestamp, transaction.identity.timestamp)
 	isFirstInMode := !isPresent || previous.isShared && !added.isShared
 	if !isFirstInMode {

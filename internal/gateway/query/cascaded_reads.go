@@ -166,7 +166,7 @@ func mayUpdateUniqueKey(changed *target) bool {
 	return slices.ContainsFunc(schema.GetDeclaredKeys(), func(key *accesspath.Key) bool {
 		return key.Descriptor.IsUnique && slices.ContainsFunc(key.Descriptor.Parts, func(part *pb.KeyPart) bool {
 			column := schema.Descriptor.Columns[part.ColumnIndex]
-			return slices.Contains(changed.assignedColumns, int(part.ColumnIndex)) || column.IsGenerated() || column.OnUpdateExpression != ""
+			return slices.Contains(changed.assigned.Indexes, int(part.ColumnIndex)) || column.IsGenerated() || column.OnUpdateExpression != ""
 		})
 	})
 }

@@ -236,7 +236,7 @@ func (binder *binder) bindDuplicateUpdate(names scope, bound *insertion, syntax 
 	tableCount := len(binder.tables)
 	for _, current := range syntax {
 		_, index := targetNames.findAssignedColumn(current.Name)
-		bound.addAssignment(index, binder.bindAssignment(&names, bound.target, index, current.Expr))
+		bound.addAssignment(index, binder.bindAssignment(&names, bound.target, index, current.Expr), current.Expr)
 		bound.live = bound.live.Union(findSlots(bound.assignments[len(bound.assignments)-1].value))
 	}
 	// In MySQL, such a subquery reads the earlier rows of this statement.
@@ -293,7 +293,7 @@ func (insertion *insertion) changeRows(ctx *sql.Context, input operator, row sql
 		rowCount = len(insertion.rows)
 	}
 	inserter, options, values := insertion.table.StartInsert(rowCount), insertion.options, insertion.getValues(row)
-	if options.Check, options.AssignedColumns = insertion.makeRowCheck(row), insertion.assignedColumns; insertion.inserted != nil {
+	if options.Check, options.AssignedColumns = insertion.makeRowCheck(row), insertion.assigned; insertion.inserted != nil {
 		options.UpdateDuplicate = func(ctx *sql.Context, existing sql.Row) (sql.Row, error) {
 			if err := insertion.computeVirtualColumns(ctx, row); err != nil {
 				return nil, err

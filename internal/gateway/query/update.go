@@ -22,9 +22,9 @@ import (
 // target is a table that a statement changes.
 type target struct {
 	*source
-	assignments     []assignment
-	assignedColumns []int
-	checks          []constraint
+	assignments []assignment
+	assigned    sqltable.AssignedColumns
+	checks      []constraint
 	// isSingleRowInsert is set for an INSERT or a REPLACE with one row of VALUES.
 	isSingleRowInsert bool
 	// watcher is nil unless this is the only target, and a cascade may change what the statement reads.
@@ -233,8 +233,11 @@ func (names tableNames) findAssignedColumn(name *ast.ColName) (*source, int) {
 	panic(bindError{sqlerror.UnknownColumn.New("Unknown column '%s' in '%s'", formatName(name), selectClause)})
 }
 
-func (changed *target) addAssignment(index int, bound assignment) {
-	changed.assignedColumns, changed.assignments = append(changed.assignedColumns, index), append(changed.assignments, bound)
+func (changed *target) addAssignment(index int, bound assignment, syntax ast.Expr) {
+	changed.assigned.Indexes, changed.assignments = append(changed.assigned.Indexes, index), append(changed.assignments, bound)
+	if !isIncrement(bound, syntax) {
+		changed.assigned.OverwrittenIndexes = append(changed.assigned.OverwrittenIndexes, index)
+	}
 }
 
 func (binder *binder) bindWrittenTables(with *ast.With, tables ast.TableExprs) scope {
@@ -318,11 +321,11 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 			// MySQL's join order decides whether it reads the old or the new value.
 			checkError(sqlerror.NewNotSupported("the assignment to %s in an UPDATE of a join, which reads a column that an earlier one sets; move it before that one, and repeat that expression if it needs the new value", formatName(current.Name)))
 		}
-		bound.targets[index].addAssignment(columnIndex, added)
+		bound.targets[index].addAssignment(columnIndex, added, current.Expr)
 		assignedSlots.Add(added.slot)
 	}
 	for _, changed := range bound.targets {
-		binder.bindZoneChecks(changed, func(index int) bool { return slices.Contains(changed.assignedColumns, index) })
+		binder.bindZoneChecks(changed, func(index int) bool { return slices.Contains(changed.assigned.Indexes, index) })
 	}
 	binder.replay.finishAssignments()
 	matches := binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
@@ -377,7 +380,7 @@ func (update *update) changeRows(ctx *sql.Context, input operator, row sql.Row) 
 			if err := changed.watcher.recordRow(ctx, row, values); err != nil {
 				return err
 			}
-			isChanged, err := changed.table.UpdateRow(ctx, stored, changed.getValues(assigned), changed.assignedColumns, changed.makeRowCheck(assigned))
+			isChanged, err := changed.table.UpdateRow(ctx, stored, changed.getValues(assigned), changed.assigned, changed.makeRowCheck(assigned))
 			if counts.Matched++; err != nil {
 				return err
 			} else if isChanged {

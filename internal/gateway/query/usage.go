@@ -51,8 +51,8 @@ func (plan *Plan) ListWrites() (writes []statementstats.Write) {
 	}
 	for _, changed := range targets {
 		write := statementstats.Write{Database: changed.table.Database(), Table: changed.table.Name()}
-		for index := 0; isUpdate && index < len(changed.assignedColumns); index++ {
-			write.UpdatedColumns = append(write.UpdatedColumns, changed.table.GetSchema().Descriptor.Columns[changed.assignedColumns[index]].Name)
+		for index := 0; isUpdate && index < len(changed.assigned.Indexes); index++ {
+			write.UpdatedColumns = append(write.UpdatedColumns, changed.table.GetSchema().Descriptor.Columns[changed.assigned.Indexes[index]].Name)
 		}
 		writes = append(writes, write)
 	}

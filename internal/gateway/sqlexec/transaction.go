@@ -300,8 +300,9 @@ func (session *Session) runInOpenTransaction(ctx *sql.Context, kind sqltable.Sta
 	for startTime := time.Now(); errors.Is(err, sqltable.ErrStatementOutdated) && writer.Reset() || session.skipTakenValues(ctx, &err, startTime); {
 		session.undoAttempt(ctx)
 		session.ClearWarnings()
-		session.transaction.RepeatStatement()
-		result, err = session.runStatement(ctx, session.transaction, kind, run)
+		if err = session.transaction.RepeatStatement(ctx); err == nil {
+			result, err = session.runStatement(ctx, session.transaction, kind, run)
+		}
 	}
 	if session.transaction.FinishStatement(); sqltable.IsRetryable(err) {
 		if errors.Is(err, catalog.ErrSchemaChanged) && session.transaction.HasWrites() {

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
@@ -54,19 +55,12 @@ func (editor *editor) applyChanges(ctx *sql.Context) error {
 
 func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
-	origins, err := editor.findOrigins(ctx)
-	if err != nil {
-		return err
-	}
 	started, rollbacks := editor.statement.transaction.started, editor.statement.getRollbacks()
 	rollbacks.refreshForGuards(ctx, editor.schema)
 	for _, change := range editor.changes {
 		previousBytes := started.GetMemoryBytes()
 		if err := editor.writeRow(ctx, change); err != nil {
 			return err
-		}
-		if origin := origins[change]; origin != nil {
-			started.SetRowOrigin(change.rowKey, origin)
 		}
 		for _, key := range editor.schema.maintainedIndexes {
 			var err error
@@ -165,6 +159,12 @@ func (editor *editor) writeRow(ctx *sql.Context, change *rowChange) error {
 	}
 	if change.before == nil {
 		return transaction.started.PutNewRow(change.rowKey, tuple)
+	}
+	// The gateways of an earlier release must be able to tell this from an update.
+	if change.isVacated && !transaction.cluster.Gate.IsEnabled(clusterversion.NoRowOrigins) {
+		if err := transaction.started.Delete(change.rowKey); err != nil {
+			return err
+		}
 	}
 	codec := editor.schema.Codec
 	return transaction.started.Update(change.rowKey, tuple, codec.ListStoredFields(change.before), codec.ListStoredFields(change.after))

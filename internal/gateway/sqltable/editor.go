@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"fmt"
@@ -25,10 +26,8 @@ const maxStatementBytes = 2 * txn.MaxTransactionBytes
 type rowChange struct {
 	rowKey        []byte
 	before, after [][]byte
-	// sourceKey is the key that the row of after had before the statement, or nil if the statement has inserted it.
-	sourceKey []byte
-	// overwrittenRows are the rows that the statement has inserted under rowKey, and then replaced or updated.
-	overwrittenRows [][][]byte
+	// isVacated is set once the statement has deleted the row of rowKey, or changed its key.
+	isVacated bool
 	// isChecked is set if after is known to violate neither a declared primary key nor a public index.
 	isChecked bool
 	// isGenerated is set if the statement generated the AUTO_INCREMENT value of after.
@@ -75,7 +74,7 @@ func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, afte
 	if err := editor.chargeRow(ctx, before, after); err != nil {
 		return nil, err
 	}
-	var newKey, sourceKey []byte
+	var newKey []byte
 	if after != nil {
 		if newKey, err = editor.schema.Codec.AppendRowKey(make([]byte, 0, 16), after); err == nil && statement.HandlesDuplicates {
 			if before == nil {
@@ -97,21 +96,21 @@ func (editor *editor) recordChange(ctx *sql.Context, oldKey []byte, before, afte
 			if err := editor.setUniquePrefixes(ctx, change, nil); err != nil {
 				return nil, err
 			}
-			if sourceKey = change.sourceKey; sourceKey == nil && change.after != nil {
-				change.overwrittenRows = append(change.overwrittenRows, change.after)
-			}
 			change.after, change.isChecked, change.isGenerated, change.isCascaded = nil, false, false, false
 		case change.before != nil && after != nil:
 			return nil, sqlerror.NewNotSupported("updating one row through two references to table %s, or through one and a foreign key", editor.schema.Descriptor.Name)
 		default:
-			change.before, sourceKey = before, change.rowKey
+			change.before = before
+		}
+		if !bytes.Equal(oldKey, newKey) {
+			editor.recordRemoval(change)
 		}
 	}
 	if after != nil {
 		if change = editor.getChange(newKey); change.after != nil {
 			return nil, cmp.Or(editor.rejectFalseDuplicate(editor.schema.publicKeys[0], after, change.after), editor.makePrimaryKeyError(&rowChange{after: after}))
 		}
-		if change.after, change.sourceKey, change.isChecked = after, sourceKey, statement.HandlesDuplicates; change.isChecked {
+		if change.after, change.isChecked = after, statement.HandlesDuplicates; change.isChecked {
 			if err := editor.setUniquePrefixes(ctx, change, change); err != nil {
 				return nil, err
 			}

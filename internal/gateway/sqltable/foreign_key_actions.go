@@ -1,6 +1,7 @@
 package sqltable
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -149,7 +150,17 @@ func (enforcer *enforcer) applyAction(ctx *sql.Context, cause *rowOperation, key
 		return err
 	}
 	change := editor.getChange(row.rowKey)
-	sourceKey := selectValue(row.isWritten, change.sourceKey, change.rowKey)
+	var newKey []byte
+	if action.after != nil {
+		if newKey, err = editor.schema.Codec.AppendRowKey(nil, action.after); err != nil {
+			return err
+		}
+	}
+	if bytes.Equal(newKey, row.rowKey) {
+		enforcer.statement.recordOverwrite(editor.schema, row.rowKey, key.Child.ColumnIndexes)
+	} else {
+		editor.recordRemoval(change)
+	}
 	if !row.isWritten {
 		if change.before = row.fields; change.after != nil {
 			return key.makeDuplicateError(change)
@@ -159,14 +170,10 @@ func (enforcer *enforcer) applyAction(ctx *sql.Context, cause *rowOperation, key
 		return err
 	}
 	if change.after, change.isChecked, change.isCascaded = nil, false, false; action.after != nil {
-		newKey, err := editor.schema.Codec.AppendRowKey(nil, action.after)
-		if err != nil {
-			return err
-		}
 		if change = editor.getChange(newKey); change.after != nil {
 			return key.makeDuplicateError(change)
 		}
-		change.after, change.sourceKey, change.isChecked, change.isCascaded = action.after, sourceKey, false, true
+		change.after, change.isChecked, change.isCascaded = action.after, false, true
 		if err := editor.setUniquePrefixes(ctx, change, change); err != nil {
 			return err
 		}

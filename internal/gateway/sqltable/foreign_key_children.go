@@ -88,9 +88,10 @@ func (statement *Statement) scanLookup(ctx context.Context, lookup *rowcodec.Loo
 	return nil
 }
 
-// makeNewerKeyError repeats the statement at a new timestamp, which a SERIALIZABLE transaction cannot take.
+// makeNewerKeyError repeats the statement at a new timestamp.
 func (statement *Statement) makeNewerKeyError(tableName string) error {
-	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation != Serializable {
+	if transaction := statement.transaction; !transaction.isAutocommit {
+		transaction.needsNewerSnapshot.Store(transaction.Isolation == Serializable)
 		return ErrStatementOutdated
 	}
 	return &txn.ConflictError{Reason: "a foreign key needs an index of table " + tableName + " that is newer than the transaction"}

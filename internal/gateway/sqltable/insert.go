@@ -28,7 +28,7 @@ type InsertOptions struct {
 	Check     RowCheck
 	// UpdateDuplicate is ON DUPLICATE KEY UPDATE, or nil. It returns the existing row with new AssignedColumns.
 	UpdateDuplicate func(ctx *sql.Context, existing sql.Row) (sql.Row, error)
-	AssignedColumns []int
+	AssignedColumns AssignedColumns
 }
 
 // StartInsert returns the statement's inserter. rowCount is the number of rows of VALUES, or 0 for a query.
@@ -96,7 +96,7 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 			if schema.countsReplacedRow(inserter.duplicate, fields) {
 				inserter.affectedRowCount++
 			}
-			err = inserter.replaceDuplicate(ctx, nil, false)
+			err = inserter.replaceDuplicate(ctx, nil, nil, false)
 		case options.UpdateDuplicate != nil:
 			if err := inserter.recordPassedKeys(ctx, fields, isGenerated); err != nil {
 				return err
@@ -150,7 +150,7 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	if err != nil {
 		return err
 	}
-	after, isChanged, err := schema.assignFields(ctx, inserter.duplicate, values, options.AssignedColumns)
+	after, isChanged, err := schema.assignFields(ctx, inserter.duplicate, values, options.AssignedColumns.Indexes)
 	if err == nil && isChanged {
 		err = options.Check(ctx)
 	}
@@ -159,10 +159,10 @@ func (inserter *Inserter) updateDuplicate(ctx *sql.Context, options *InsertOptio
 	}
 	storesGeneratedID := isGenerated && schema.getInsertID(after) == inserter.lastID
 	if id := schema.getInsertID(after); isGenerated && !storesGeneratedID && inserter.conflicts.containsID(id) &&
-		slices.Contains(options.AssignedColumns, schema.generatedColumn) && (id != previousID || inserter.hasStoredDuplicateID()) {
+		slices.Contains(options.AssignedColumns.Indexes, schema.generatedColumn) && (id != previousID || inserter.hasStoredDuplicateID()) {
 		return inserter.statement.recordError(sqlerror.AutoIncrementConflict.New("Auto-increment value in UPDATE conflicts with internally generated values"))
 	}
-	if err := inserter.replaceDuplicate(ctx, after, storesGeneratedID); err != nil {
+	if err := inserter.replaceDuplicate(ctx, after, options.AssignedColumns.OverwrittenIndexes, storesGeneratedID); err != nil {
 		if storesGeneratedID && inserter.duplicate != nil && schema.getInsertID(inserter.duplicate) == inserter.lastID {
 			return inserter.statement.recordError(ErrGeneratedValueTaken)
 		}
@@ -186,12 +186,13 @@ func (inserter *Inserter) hasStoredDuplicateID() bool {
 	return err == nil && change != nil && (change.before == nil || inserter.schema.getInsertID(change.before) != inserter.schema.getInsertID(inserter.duplicate))
 }
 
-func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte, isGenerated bool) error {
+func (inserter *Inserter) replaceDuplicate(ctx *sql.Context, after [][]byte, overwrittenIndexes []int, isGenerated bool) error {
 	rowKey, err := inserter.schema.Codec.AppendRowKey(nil, inserter.duplicate)
 	if err != nil {
 		return err
 	}
-	inserter.recordOverwrittenRow(rowKey)
+	inserter.recordUpsertedRow(rowKey)
+	inserter.statement.recordOverwrite(inserter.schema, rowKey, overwrittenIndexes)
 	// The duplicate may be a row of this statement that keeps its generated value.
 	if previous := inserter.byRowKey[string(rowKey)]; after != nil && previous != nil && previous.isGenerated {
 		isGenerated = isGenerated || inserter.schema.getInsertID(after) == inserter.schema.getInsertID(inserter.duplicate)

@@ -46,10 +46,14 @@ func (transaction *Transaction) BeginStatement(ctx context.Context) error {
 }
 
 // RepeatStatement precedes another attempt of the current statement, which keeps its row locks.
-func (transaction *Transaction) RepeatStatement() {
-	if transaction.started != nil {
-		transaction.started.BeginStatement()
+func (transaction *Transaction) RepeatStatement(ctx context.Context) error {
+	if transaction.started == nil {
+		return nil
 	}
+	if transaction.started.BeginStatement(); transaction.needsNewerSnapshot.Swap(false) {
+		return transaction.started.AdvanceSnapshot(ctx, transaction.checkLeases)
+	}
+	return nil
 }
 
 // CheckPassedRows is txn.Transaction.CheckPassedRows.

@@ -100,16 +100,11 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 // followSwitch adapts what the transaction knows about a table to its version current. previous is nil before the first use.
 func (transaction *Transaction) followSwitch(previous, current *Schema) error {
 	table := current.Descriptor
-	if reads, hasReads := transaction.snapshotReads[table.TableId]; hasReads && previous != nil && previous != current {
-		if previous.Descriptor.KeyspaceId == table.KeyspaceId {
-			transaction.addRowHasher(&reads, current)
+	if reads, hasReads := transaction.snapshotReads[table.TableId]; hasReads && previous != nil && previous.Descriptor.SwitchTimestamp != table.SwitchTimestamp {
+		reads.columnIndexes, reads.searchedColumnIndexes = slices.Clone(current.columnIndexes), nil
+		if transaction.snapshotReads[table.TableId] = reads; previous.Descriptor.KeyspaceId != table.KeyspaceId {
+			transaction.started.RecordSnapshotKeyspace(table.KeyspaceId)
 		}
-		if previous.Descriptor.SwitchTimestamp != table.SwitchTimestamp {
-			if reads.columnIndexes = slices.Clone(current.columnIndexes); previous.Descriptor.KeyspaceId != table.KeyspaceId {
-				transaction.started.RecordSnapshotKeyspace(table.KeyspaceId)
-			}
-		}
-		transaction.snapshotReads[table.TableId] = reads
 	}
 	// A dump would combine one definition with the rows of another.
 	if described := transaction.described; described.GetTableId() == table.TableId && described.SwitchTimestamp != table.SwitchTimestamp {

@@ -18,9 +18,9 @@ import (
 
 // snapshotReads is what the plain reads of an open transaction have used of one table.
 type snapshotReads struct {
-	// schemas are the versions that the transaction has used since the first read.
-	schemas       []*Schema
 	columnIndexes []int
+	// searchedColumnIndexes are those of the indexes that they have searched.
+	searchedColumnIndexes []int
 	// hasScan is set by any read other than by primary key. It may have shown the absence of any row.
 	hasScan bool
 }
@@ -32,11 +32,9 @@ func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 		transaction.snapshotReads = map[uint64]snapshotReads{}
 	}
 	reads := transaction.snapshotReads[tableID]
-	transaction.addRowHasher(&reads, reader.table.schema)
-	for _, index := range reader.options.ColumnIndexes {
-		if !slices.Contains(reads.columnIndexes, index) {
-			reads.columnIndexes = append(reads.columnIndexes, index)
-		}
+	reads.columnIndexes = addColumns(reads.columnIndexes, reader.options.ColumnIndexes)
+	if encoder := reader.path.Key.Encoder; encoder != nil {
+		reads.searchedColumnIndexes = addColumns(reads.searchedColumnIndexes, encoder.GetColumnIndexes())
 	}
 	reads.hasScan = reads.hasScan || !reader.path.IsRowKeyList
 	transaction.snapshotReads[tableID], reader.recordsSnapshotRows = reads, true
@@ -44,6 +42,15 @@ func (reader *Reader) startSnapshotRead(ctx context.Context) error {
 		return nil
 	}
 	return transaction.checkMovedValues(ctx, reader.table.schema)
+}
+
+func addColumns[Index int | uint32](columnIndexes []int, added []Index) []int {
+	for _, index := range added {
+		if !slices.Contains(columnIndexes, int(index)) {
+			columnIndexes = append(columnIndexes, int(index))
+		}
+	}
+	return columnIndexes
 }
 
 // isSingleLookup reports whether the statement reads at most one row, by constant values of a unique key.
@@ -142,9 +149,28 @@ func (table *Table) RecordReturnedColumns(columnIndexes []int) {
 	statement.rereadRows = append(statement.rereadRows, statement.lookedUpRows[table])
 }
 
-// recordOverwrittenRow precedes the change of an existing row by REPLACE or an upsert, whose client may believe that it is absent.
-func (editor *editor) recordOverwrittenRow(rowKey []byte) {
+// recordUpsertedRow precedes the change of an existing row by REPLACE or an upsert, whose client may believe that it is absent.
+func (editor *editor) recordUpsertedRow(rowKey []byte) {
 	if transaction := editor.statement.transaction; transaction.Isolation == RepeatableRead && transaction.snapshotReads[editor.schema.Descriptor.TableId].hasScan {
 		transaction.started.RecordSnapshotRow(rowKey)
+	}
+}
+
+// recordOverwrite precedes an update of an existing row that discards the values of columnIndexes, whether or not it changes them.
+func (statement *Statement) recordOverwrite(schema *Schema, rowKey []byte, columnIndexes []int) {
+	reads, isTableRead := statement.transaction.snapshotReads[schema.Descriptor.TableId]
+	// A generated column may show any other one.
+	isAffected := func(index int) bool {
+		return slices.Contains(columnIndexes, index) || schema.Codec.Columns[index].Descriptor.IsGenerated()
+	}
+	if isTableRead && len(columnIndexes) > 0 && (slices.ContainsFunc(reads.columnIndexes, isAffected) || slices.ContainsFunc(reads.searchedColumnIndexes, isAffected)) {
+		statement.transaction.started.RecordOverwrite(rowKey)
+	}
+}
+
+// recordRemoval precedes the deletion of the row of change, or a change of its key.
+func (editor *editor) recordRemoval(change *rowChange) {
+	if change.isVacated = true; editor.statement.transaction.Isolation == RepeatableRead {
+		editor.statement.transaction.started.RecordRemoval(change.rowKey)
 	}
 }

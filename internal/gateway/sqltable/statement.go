@@ -168,11 +168,7 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 		}
 	}
 	for _, editor := range statement.editors {
-		if len(editor.changes) == 0 {
-			continue
-		}
-		// A write tests no prefix marker of a dropped index.
-		if err := started.RequireMinTimestamp(editor.schema.Descriptor.IndexDropTimestamp); err != nil {
+		if err := editor.recordDroppedEntries(ctx); err != nil {
 			return err
 		}
 	}

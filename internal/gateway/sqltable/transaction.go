@@ -98,6 +98,10 @@ type Transaction struct {
 	snapshotReads map[uint64]snapshotReads
 	// completeReads has the last one of each table.
 	completeReads map[*Schema]completeRead
+	// droppedKeys caches the results of findDroppedKeys.
+	droppedKeys map[*Schema]droppedKeys
+	// needsNewerSnapshot is set by makeNewerKeyError.
+	needsNewerSnapshot atomic.Bool
 	// pastSnapshots is indexed by timestamp.
 	pastSnapshots map[uint64]*pastSnapshot
 	// conditionMutex serializes the commit's evaluations of a Condition, whose expressions cache their constants.

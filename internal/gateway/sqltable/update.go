@@ -43,14 +43,22 @@ func (table *Table) DeleteRow(ctx *sql.Context, stored *StoredRow) (isDeleted bo
 	return err == nil, err
 }
 
+// AssignedColumns describes the assignments of an UPDATE or an upsert.
+type AssignedColumns struct {
+	Indexes []int
+	// OverwrittenIndexes are those with an assignment that is no increment.
+	OverwrittenIndexes []int
+}
+
 // UpdateRow stores the assigned columns of values, which is indexed by column.
-func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Row, assignedColumns []int, check RowCheck) (isChanged bool, err error) {
+func (table *Table) UpdateRow(ctx *sql.Context, stored *StoredRow, values sql.Row, assigned AssignedColumns, check RowCheck) (isChanged bool, err error) {
 	statement, schema := table.session.GetStatement(), table.schema
 	before, err := schema.Codec.SplitTuple(make([][]byte, 0, len(values)), stored.key, stored.tuple)
 	if err != nil {
 		return false, err
 	}
-	after, isChanged, err := schema.assignFields(ctx, before, values, assignedColumns)
+	statement.recordOverwrite(schema, stored.key, assigned.OverwrittenIndexes)
+	after, isChanged, err := schema.assignFields(ctx, before, values, assigned.Indexes)
 	if err != nil {
 		return false, err
 	}

@@ -180,7 +180,7 @@ SELECT id FROM (SELECT id, v FROM counters WHERE id = 5 FOR UPDATE) AS locked =>
 UPDATE counters SET v = 0 WHERE id = 5
 COMMIT => error 1213
 
--- A row needs no unique value to be traced. A value that an update removes and an insert adds is no move.
+-- A moved row needs no unique value. A write of a column that was not read causes no conflict.
 CREATE TABLE items (id INT PRIMARY KEY, name CHAR(1), v INT)
 INSERT INTO items VALUES (1, 'a', 0), (2, 'b', 0), (3, 'c', 0)
 BEGIN
@@ -188,7 +188,8 @@ SELECT v FROM items WHERE id = 2 => 0
 b> UPDATE items SET id = id - 1 ORDER BY id
 b> UPDATE items SET v = v + 50 WHERE name = 'b'
 UPDATE items SET v = 1 WHERE name = 'b'
-SELECT COUNT(*) FROM items => error 1213
+SELECT COUNT(*) FROM items => 3
+COMMIT => error 1213
 BEGIN
 SELECT name FROM items WHERE id = 2 => c
 b> UPDATE items SET name = 'd' WHERE id = 2
@@ -279,11 +280,13 @@ SELECT v FROM parts WHERE id = 3 => 150
 UPDATE parts SET v = 1 WHERE id = 4
 COMMIT
 
--- A plain read fails instead of showing a written row under both of its keys, also without a unique value.
+-- As in MySQL, a plain read shows a written row without a unique value under both of its keys. A write of what it has shown fails.
 START TRANSACTION WITH CONSISTENT SNAPSHOT
 b> UPDATE parts SET id = 5, v = 200 WHERE id = 3
 UPDATE parts SET w = 1 WHERE name = 'b'
-SELECT MIN(v) FROM parts WHERE name = 'b' => error 1213
+SELECT MIN(v) FROM parts WHERE name = 'b' => 150
+UPDATE parts SET v = 151 WHERE name = 'b'
+COMMIT => error 1213
 
 -- Unique values are compared by their collation.
 CREATE UNIQUE INDEX unique_name ON parts (name)
@@ -317,7 +320,7 @@ BEGIN
 SELECT v FROM parts WHERE id = 5 => 2
 b> DELETE FROM parts WHERE id IN (4, 5)
 b> INSERT INTO parts VALUES (5, 'd', 3, 0), (4, 'B', 302, 0)
-UPDATE parts SET v = v + 1 WHERE name = @name
+UPDATE parts SET v = 3 WHERE name = @name
 COMMIT => error 1213
 
 -- A second write of a row that was inserted again conflicts with a plain read after the first.
@@ -373,3 +376,93 @@ SELECT v FROM stock WHERE shelf_id = 2 => 11
 b> UPDATE shelves SET id = id + 1 ORDER BY id DESC
 UPDATE stock SET v = v + 1 WHERE shelf_id = 5
 COMMIT
+
+-- Beside commits of both rows, only an assignment that discards a read column conflicts.
+CREATE TABLE posts (id INT PRIMARY KEY, n INT, other INT, unread INT, indexed INT, base INT, doubled INT AS (2 * base), KEY (indexed))
+INSERT INTO posts (id, n, other, unread, indexed, base) VALUES (1, 0, 0, 0, 1, 0), (2, 0, 0, 0, 2, 0)
+SET @amount = 2
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = 2 * @amount + n - 1, unread = 5 WHERE id = 2
+COMMIT
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = COALESCE(n, 0) + 1 WHERE id = 2
+COMMIT
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+INSERT INTO posts (id, n) VALUES (2, 1) ON DUPLICATE KEY UPDATE n = n + VALUES(n)
+COMMIT
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+INSERT INTO posts (id, n) VALUES (2, 1) ON DUPLICATE KEY UPDATE n = VALUES(n) + 1
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = n + (11 - n) WHERE id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = 11 - n WHERE id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = other + 1 WHERE id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = 11, n = n + 1 WHERE id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts JOIN posts AS copy ON copy.id = 1 SET posts.n = copy.n + 1 WHERE posts.id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+DELETE FROM posts WHERE id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+REPLACE INTO posts (id, n) VALUES (2, 11)
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(n) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET n = n + 1 WHERE id = 1
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(*) FROM posts WHERE indexed = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET indexed = 3 WHERE id = 2
+COMMIT => error 1213
+BEGIN
+SELECT COUNT(doubled) FROM posts WHERE id = 1 => 1
+b> UPDATE posts SET other = other + 1
+UPDATE posts SET base = 3 WHERE id = 2
+COMMIT => error 1213
+
+-- If the read row is unchanged, the written one is another row.
+BEGIN
+SELECT n FROM posts WHERE id = 1 => 0
+b> UPDATE posts SET n = n + 1 WHERE id = 2
+UPDATE posts SET n = 11 WHERE id = 2
+COMMIT
+
+-- A row that the transaction moves again, to a key without a commit, still conflicts.
+START TRANSACTION WITH CONSISTENT SNAPSHOT
+b> UPDATE posts SET id = 3, n = n + 100 WHERE id = 2
+UPDATE posts SET id = id + 6 WHERE id = 3
+SELECT n FROM posts WHERE id = 2 => 11
+UPDATE posts SET n = 12 WHERE id = 9
+COMMIT => error 1213

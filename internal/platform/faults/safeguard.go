@@ -179,20 +179,16 @@ const (
 	BinlogSchemaOrder Safeguard = "binlog_schema_order"
 )
 
-// The safeguards of journal/serial-order.md.
+// The safeguards of journal/lost-updates.md and journal/serial-order.md.
 const (
 	// Without MovedRowCheck, a write ignores that the snapshot has shown its row under another primary key.
 	MovedRowCheck Safeguard = "moved_row_check"
-	// Without FormerKey, the version of a moved row does not name the key that the row has left.
-	FormerKey Safeguard = "former_key"
-	// Without ReplacementMark, a version that replaces a row by an inserted one looks like an update.
-	ReplacementMark Safeguard = "replacement_mark"
-	// Without MovedUniqueValue, a row that has taken over a unique value of a read row does not count as read.
-	MovedUniqueValue Safeguard = "moved_unique_value"
+	// Without DroppedIndexMarker, a backdated writer ignores the readers of an index that was dropped during its transaction.
+	DroppedIndexMarker Safeguard = "dropped_index_marker"
+	// Without VacatedKeyCheck, that check ignores the keys from which the transaction itself has moved rows.
+	VacatedKeyCheck Safeguard = "vacated_key_check"
 	// Without MovedRowLaterRead, a locking read exempts a moved row also from later plain reads.
 	MovedRowLaterRead Safeguard = "moved_row_later_read"
-	// Without MovedRowRepeatedWrite, the check for moved rows covers only the first write of each row.
-	MovedRowRepeatedWrite Safeguard = "moved_row_repeated_write"
 	// Without CommitValidation, recorded reads count as unchanged at the commit timestamp.
 	CommitValidation Safeguard = "commit_validation"
 	// Without PendingWriteCheck, that validation ignores the writes that are still locks.
