@@ -13,6 +13,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [wide-rows](wide-rows.md): a copy of the narrow columns against column groups, and groups in delta.
 - [large-stores](large-stores.md): wide tables on stores of 400 GB and on capped disks.
 - [row-patches](row-patches.md): patches, patch files, collection without base reads, and freeing space.
+- [empty-spans](empty-spans.md): skipping dead entries by a cache of empty spans, against collecting them earlier.
 - [garbage-collection](garbage-collection.md): removing old versions and compacting delta into base.
 - [admission](admission.md): pacing background work by foreground latency.
 - [pacing](pacing.md): one budget from statement latency, the first pass of the log, and CPU affinity; replaces the controller of the entry above.

@@ -75,8 +75,9 @@ type Thresholds struct {
 	// MaxLogBytes and MaxSnapshotBatchBytes are as in replica.Config.
 	MaxLogBytes           uint64
 	MaxSnapshotBatchBytes int
-	// MinCompactedVersionCount is as in mvcc.Engine.
+	// MinCompactedVersionCount and MinEmptySpanCost are as in mvcc.Engine.
 	MinCompactedVersionCount uint64
+	MinEmptySpanCost         int
 }
 
 // Host is the part of a store that depends on a real process and network.
@@ -223,7 +224,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		Runtime: store.runtime, DB: store.db, FS: store.diskSpace, Directory: fileSystem.PathJoin(store.directory, "files"), StoreID: store.identity.StoreID,
 		Metadata: store.Meta.KV, GetBulkClient: store.Meta.GetBulkClient, Limits: store.Limits,
 		Gate:        store.Meta.Gate,
-		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, Logger: store.Logger,
+		ResolveKeys: store.KV.ResolveKeys, MinCompactedVersionCount: store.MinCompactedVersionCount, MinEmptySpanCost: store.MinEmptySpanCost, Logger: store.Logger,
 	})
 	if err != nil {
 		return err

@@ -49,6 +49,8 @@ type Workload struct {
 	ScansSlices bool
 	// ReadsPast compares past snapshots of the table and its indexes continuously.
 	ReadsPast bool
+	// ComparesScans compares scans of the table with reads of its keys. It requires that the table is not dropped.
+	ComparesScans bool
 	// ReadsVersions follows the table with a kvclient.VersionReader. It requires that the table is not dropped.
 	ReadsVersions bool
 	// ShardCount is that of the table and of the built indexes.
@@ -188,7 +190,7 @@ func NewConfig(seed uint64) Config {
 		},
 		Thresholds: store.Thresholds{
 			WALFileBytes: chooseCount(32<<10, 256<<10), MaxLogBytes: uint64(chooseCount(0, 2<<10)),
-			MaxSnapshotBatchBytes: chooseCount(0, 0, 256), MinCompactedVersionCount: uint64(chooseCount(0, 4, 4)),
+			MaxSnapshotBatchBytes: chooseCount(0, 0, 256), MinCompactedVersionCount: uint64(chooseCount(0, 4, 4)), MinEmptySpanCost: 2,
 		},
 		MaxSyncDuration: chooseMilliseconds(1, 10), MaxFlushInterval: 20 * time.Second,
 		BuildCount: chooseCount(1, 1, 1, 2), SlotCount: uint32(chooseCount(1, 2, 3)), SlotBytes: uint64(chooseCount(1<<10, 4<<10, 1<<20)),
@@ -234,7 +236,7 @@ type Statistics struct {
 	CommitCount, LargeCommitCount, QueuedCommitCount, AbortCount, UnknownOutcomeCount int
 	LockingCommitCount, DeadlockCount, ReferenceCheckCount, ValidationRaceCount       int
 	InteractiveCommitCount, SerialCommitCount, GapCheckCount, RedoCount               int
-	ConfirmedReadCount, ConfirmedSpanCount, FollowerScanCount                         int
+	ComparedScanCount, ConfirmedReadCount, ConfirmedSpanCount, FollowerScanCount      int
 	StagedCheckCount, ExpiredStagedCheckCount, ReplacedLockCount                      int
 	SplitCount, MergeCount, MoveCount, SnapshotCount, CompactedReplicaCount           int
 	FaultCount, RestartCount, TornWriteCount, FlippedBitCount, OldDiskCount           int

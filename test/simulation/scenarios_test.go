@@ -232,6 +232,17 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.StagedCheckCount, total.CompactedReplicaCount} },
 	},
+	"empty_spans": {
+		faults: Faults{
+			ChurnInterval: 200 * time.Millisecond, FaultInterval: time.Second, StoreWeight: 1, DeposedLeaderWeight: 1,
+			LatePrewriteProbability: 0.05, LostResolveProbability: 0.3, PreemptionProbability: 0.3,
+		},
+		adjust: func(config *Config) {
+			config.ComparesScans, config.RowCount, config.SessionCount, config.StatementInterval = true, 12, 6, 20*time.Millisecond
+			config.ShardCount, config.FaultDuration = 0, 4*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ComparedScanCount, total.MergeCount} },
+	},
 	"version_reads": {
 		faults: Faults{
 			ChurnInterval: 150 * time.Millisecond, FaultInterval: time.Second, StoreWeight: 2, GatewayWeight: 2, PartitionWeight: 1, DiskLossWeight: 1, MetaWeight: 1,

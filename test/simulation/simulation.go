@@ -261,6 +261,10 @@ func (world *world) runScenario(ctx context.Context) error {
 	if world.config.ReadsPast {
 		world.startClient(checker.runPastReads)
 	}
+	if world.config.ComparesScans {
+		world.startClient(checker.runComparedScans)
+		world.startClient(checker.runComparedScans)
+	}
 	if world.config.ReadsVersions {
 		world.startClient(checker.runVersionReads)
 	}

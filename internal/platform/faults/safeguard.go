@@ -49,6 +49,14 @@ const (
 	FollowerReadTimestamp Safeguard = "follower_read_timestamp"
 	// Without EarlierRoundTimestamps, that request covers only the reads of its own round.
 	EarlierRoundTimestamps Safeguard = "earlier_round_timestamps"
+	// Without EmptySpanWrites, a prewrite leaves its keys in the cached empty spans.
+	EmptySpanWrites Safeguard = "empty_span_writes"
+	// Without EmptySpanGaps, the cached spans survive a snapshot, a split or a merge.
+	EmptySpanGaps Safeguard = "empty_span_gaps"
+	// Without EmptySpanTimestamp, a scan skips a span that became empty after its timestamp.
+	EmptySpanTimestamp Safeguard = "empty_span_timestamp"
+	// Without EmptySpanPendingKeys, a cached span includes the locks and newer versions that its scan has passed.
+	EmptySpanPendingKeys Safeguard = "empty_span_pending_keys"
 	// Without CommitApproval, a home commits a forwarded statement without waiting for its sender.
 	CommitApproval Safeguard = "commit_approval"
 	// Without ApprovedCommitRollback, a sender only reads the state of the commit that it has approved.

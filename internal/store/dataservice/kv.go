@@ -188,7 +188,7 @@ func (service *Service) runAttempt(ctx context.Context, operation *kvOperation) 
 func (service *Service) finishRead(operation *kvOperation, startUptime time.Duration, view *replica.View, isCacheOnly bool) (*pb.KVResponse, error) {
 	response, err := operation.evaluate(mvcc.View{
 		State: view.State, Reader: view.Reader, FindCommit: service.lockWaits.findCommit, AdmitLargeResponse: operation.admitLargeResponse, IsCacheOnly: isCacheOnly,
-		RecentWrites: view.RecentWrites, Index: view.Index,
+		RecentWrites: view.RecentWrites, EmptySpans: view.EmptySpans, Index: view.Index,
 	})
 	if errors.Is(err, segment.ErrNotCached) {
 		return nil, err

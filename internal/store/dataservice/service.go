@@ -58,8 +58,9 @@ type Config struct {
 	Limits *bulklimit.Limits
 	// ResolveKeys routes a resolve to the current leaders of its keys.
 	ResolveKeys func(ctx context.Context, request *pb.ResolveRequest) error
-	// MinCompactedVersionCount is as in mvcc.Engine. 0 = its default.
+	// MinCompactedVersionCount and MinEmptySpanCost are as in mvcc.Engine. 0 = its default.
 	MinCompactedVersionCount uint64
+	MinEmptySpanCost         int
 	Logger                   *slog.Logger
 }
 
@@ -112,6 +113,7 @@ func New(config Config) (*Service, error) {
 	engine := mvcc.NewEngine(fileStore)
 	engine.Gate = cmp.Or(config.Gate, engine.Gate)
 	engine.MinCompactedVersionCount = cmp.Or(config.MinCompactedVersionCount, engine.MinCompactedVersionCount)
+	engine.MinEmptySpanCost = cmp.Or(config.MinEmptySpanCost, engine.MinEmptySpanCost)
 	return &Service{
 		config:             config,
 		runtime:            config.Runtime,

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/emptyspans"
 	"rangefill/internal/store/raftlog"
 	"rangefill/internal/store/recentwrites"
 )
@@ -63,6 +64,8 @@ type publication struct {
 	SyncedIndex atomic.Uint64
 	// RecentWrites gets the keys of each applied entry before a view can have it.
 	RecentWrites recentwrites.Log
+	// EmptySpans gets them at the same time.
+	EmptySpans emptyspans.Cache
 
 	// viewMutex makes a commit to Pebble and the change of published atomic for views.
 	viewMutex sync.Mutex

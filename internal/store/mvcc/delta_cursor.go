@@ -154,6 +154,9 @@ type deltaCursor struct {
 	seekKey []byte
 	// isPastKey means that mergeVersions has consumed all records of the current key.
 	isPastKey bool
+	// These are the prefixes of the first and the last key so far, in scan order, with a lock that changes its value or a
+	// record above readTimestamp. A later read may find a row there.
+	firstPendingPrefix, lastPendingPrefix []byte
 
 	isValid   bool
 	key       []byte
@@ -256,9 +259,14 @@ func (cursor *deltaCursor) findVisibleRecord() bool {
 	iterator := cursor.iterator
 	for stepCount := 1; ; stepCount++ {
 		cursor.timestamp = getTimestamp(iterator.Key())
-		if cursor.timestamp <= cursor.readTimestamp {
+		if cursor.timestamp > cursor.readTimestamp {
+			cursor.markPending()
+		} else {
 			if cursor.err = cursor.record.readValue(iterator); cursor.err != nil {
 				return false
+			}
+			if cursor.record.isLock && cursor.record.changesValue() {
+				cursor.markPending()
 			}
 			cursor.key = appendLogicalKey(cursor.key[:0], iterator.Key())
 			if commitTimestamp := cursor.record.findCommit(cursor.key, cursor.findCommit); commitTimestamp != 0 {
@@ -280,6 +288,30 @@ func (cursor *deltaCursor) findVisibleRecord() bool {
 			return false
 		}
 	}
+}
+
+func (cursor *deltaCursor) markPending() {
+	if cursor.firstPendingPrefix == nil {
+		cursor.firstPendingPrefix = bytes.Clone(cursor.prefix)
+	}
+	cursor.lastPendingPrefix = append(cursor.lastPendingPrefix[:0], cursor.prefix...)
+}
+
+// getPendingSpan returns a span with every key that markPending has seen, or nil if there is none.
+func (cursor *deltaCursor) getPendingSpan() *pb.Span {
+	lower, upper := cursor.firstPendingPrefix, cursor.lastPendingPrefix
+	if lower == nil {
+		return nil
+	} else if cursor.isReverse {
+		lower, upper = upper, lower
+	}
+	return &pb.Span{StartKey: appendLogicalKey(nil, appendTimestamp(lower, 0)), EndKey: append(appendLogicalKey(nil, appendTimestamp(upper, 0)), 0)}
+}
+
+// countSteps includes the steps over the keys that Pebble has deleted and not yet compacted.
+func (cursor *deltaCursor) countSteps() int {
+	statistics := cursor.iterator.Stats()
+	return statistics.ForwardStepCount[pebble.InternalIterCall] + statistics.ReverseStepCount[pebble.InternalIterCall]
 }
 
 // collectLocks returns the locks among the next visitLimit keys, from the current one on. Each lock of the first

@@ -26,6 +26,7 @@ import (
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/emptyspans"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/recentwrites"
 )
@@ -50,7 +51,9 @@ type View struct {
 	AdmitLargeResponse func() error
 	// RecentWrites, if set, spares ScanVersions a pass over delta. Index is that of the view's last Raft entry.
 	RecentWrites *recentwrites.Log
-	Index        uint64
+	// EmptySpans, if set, is the cache of the view's replica. It needs Index too.
+	EmptySpans *emptyspans.Cache
+	Index      uint64
 	// IsCacheOnly makes Get fail with segment.ErrNotCached instead of waiting for a block of base.
 	IsCacheOnly bool
 	// IncludesShares makes the conflict timestamp of Get exceed the share markers too.
@@ -71,6 +74,8 @@ type Engine struct {
 	minFilteredInsertCount int
 	// MinCompactedVersionCount is the number of old versions from which a range of small rows is compacted.
 	MinCompactedVersionCount uint64
+	// MinEmptySpanCost is the number of dead keys and iterator steps between two rows from which Scan caches that gap.
+	MinEmptySpanCost int
 	// segmentBytes is the size at which a compaction starts a new segment.
 	segmentBytes uint64
 	// A segment is rewritten once its patches replace 1/rewriteDivisor of its bytes. That bounds both
@@ -89,7 +94,7 @@ func NewEngine(fileStore *files.Store) *Engine {
 	return &Engine{
 		Gate:  clusterversion.NewGate(clusterversion.Current),
 		files: fileStore, segmentSizes: segmentSizes, appendFilters: appendFilters, minFilteredInsertCount: 4096,
-		MinCompactedVersionCount: 256, segmentBytes: 16 << 20, rewriteDivisor: 10, maxDeletionCount: 1024, maxPatchChainLength: 16,
+		MinCompactedVersionCount: 256, MinEmptySpanCost: 128, segmentBytes: 16 << 20, rewriteDivisor: 10, maxDeletionCount: 1024, maxPatchChainLength: 16,
 	}
 }
 

@@ -5,9 +5,7 @@ import (
 	"cmp"
 	"errors"
 
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/packedrow"
-	"rangefill/internal/encoding/segment"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/rangestate"
 )
@@ -134,72 +132,6 @@ func checkRead(state *pb.RangeState, span *pb.Span, timestamp uint64) error {
 		return rejection
 	}
 	return rangestate.CheckReadTimestamp(state, timestamp).AsError()
-}
-
-// Scan returns the first rows of a span in scan order, or the locks that block them.
-func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, error) {
-	view = view.AdmitForcedCommits(request.ForcedListTimestamp)
-	if err := checkRead(view.State, request.Span, request.Timestamp); err != nil {
-		return nil, err
-	}
-	response := &pb.KVResponse{}
-	if request.PendingWrites != pb.PendingWrites_PENDING_WRITES_BLOCK {
-		view = view.assumeOutcomes(request.PendingWrites, request.Timestamp, request.LaterTransactions, &response.HasPendingWrite)
-	}
-	options := rowCursorOptions{span: request.Span, timestamp: request.Timestamp, fields: projection{isPartial: request.IsKeysOnly}, laterTransactions: request.LaterTransactions}
-	if !request.IsKeysOnly {
-		options.admitLargeRow = view.AdmitLargeResponse
-	}
-	if request.IsReverse {
-		options.pattern = segment.ReverseScan
-	}
-	cursor, err := engine.openRowCursor(view, options)
-	if err != nil {
-		return nil, err
-	}
-	defer cursor.close()
-	rowLimit := maxScanKeyCount
-	if request.RowLimit > 0 {
-		rowLimit = min(rowLimit, int(request.RowLimit))
-	}
-	// The pairs are allocated in batches that double in size, and buffer holds the bytes of one batch.
-	var batch []pb.KeyValue
-	var buffer []byte
-	for keyCount, sizeBytes := 0, 0; cursor.next(); keyCount++ {
-		key := cursor.key
-		if len(response.Pairs) == rowLimit || keyCount == maxScanKeyCount || sizeBytes >= maxScanBytes {
-			response.RemainingSpan = makeRemainingSpan(request, key)
-			break
-		}
-		if cursor.isLocked() {
-			response = &pb.KVResponse{Locks: cursor.delta.collectLocks(rowLimit - len(response.Pairs))}
-			break
-		}
-		if pairCount := len(response.Pairs); len(batch) == 0 {
-			batch = make([]pb.KeyValue, min(max(pairCount, 8), rowLimit-pairCount))
-			buffer = make([]byte, 0, min(len(batch)*(sizeBytes/max(pairCount, 1)+8), maxScanBytes-sizeBytes))
-		}
-		keyStart, valueStart := len(buffer), len(buffer)+len(key)
-		extended, exists, err := cursor.appendTuple(append(buffer, key...))
-		if err != nil {
-			return nil, err
-		}
-		if !exists {
-			continue
-		}
-		buffer = extended
-		batch[0].Key, batch[0].Value = buffer[keyStart:valueStart:valueStart], buffer[valueStart:len(buffer):len(buffer)]
-		response.Pairs, batch, sizeBytes = append(response.Pairs, &batch[0]), batch[1:], sizeBytes+len(buffer)-keyStart
-	}
-	return response, cursor.err
-}
-
-// makeRemainingSpan returns the part of the request's span from nextKey on, in scan order.
-func makeRemainingSpan(request *pb.ScanRequest, nextKey []byte) *pb.Span {
-	if request.IsReverse {
-		return &pb.Span{StartKey: request.Span.StartKey, EndKey: keys.MakeSuccessor(nextKey)}
-	}
-	return &pb.Span{StartKey: bytes.Clone(nextKey), EndKey: request.Span.EndKey}
 }
 
 // ScanLocks returns the first locks of a span. It reads markers, not versions.

@@ -86,6 +86,7 @@ func (manager *Manager) applyDataEntries(task *multiraft.ApplyTask) ([]multiraft
 		return nil, err
 	}
 	task.Replica.RecentWrites.AppendEntries(manager.runtime, initialIndex, applied.Index, prewrites)
+	task.Replica.EmptySpans.RecordWrites(initialIndex, applied.Index, prewrites)
 	return results, commitAndPublish(task.Replica, batch, *applied)
 }
 

@@ -6,6 +6,7 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/emptyspans"
 	"rangefill/internal/store/multiraft"
 	"rangefill/internal/store/recentwrites"
 	"rangefill/internal/store/timestampcache"
@@ -53,6 +54,8 @@ type View struct {
 	// RecentWrites, if set, is the log of the view's replica, and Index is that of the view's last entry.
 	RecentWrites *recentwrites.Log
 	Index        uint64
+	// EmptySpans is set together with RecentWrites.
+	EmptySpans *emptyspans.Cache
 	// manager, if set, counts the view as a reference to State's files.
 	manager *Manager
 }

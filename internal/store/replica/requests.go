@@ -216,6 +216,7 @@ func (pending *request) openView(result multiraft.Result) (*View, error) {
 		return nil, pending.replica.AddRoutes(rejection)
 	}
 	view.Leadership, view.RecentWrites, view.Index = result.Leadership, &pending.replica.RecentWrites, applied.Index
+	view.EmptySpans = &pending.replica.EmptySpans
 	return view, nil
 }
 
