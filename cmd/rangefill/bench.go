@@ -29,9 +29,9 @@ func newBenchCommand() *cobra.Command {
          ingest, and a store killed. A killed node is restarted after 1 s. Below 10 million rows, the
          build is slowed to one second per phase so that the faults can hit it.
 
-  production  live with --schema production --state aged, whose traffic "workload run --help" describes. A
-         unique index on long text is built afterwards. A store is killed in its scan, and again in
-         its baseline. The defaults become --rows 1000000 --ranges 0 --write-rate 500.`,
+  production  live with the binlog and --schema production --state aged; "workload run --help" describes
+         its traffic. A unique index on long text is built afterwards. A store is killed in its scan,
+         and again in its baseline. The defaults become --rows 1000000 --ranges 0 --write-rate 500.`,
 		Example: `  rangefill bench --scenario calm --rows 100000000
   rangefill bench --scenario chaos --rows 10000000 --json`,
 	}, bench.Options{

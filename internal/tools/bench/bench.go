@@ -235,6 +235,11 @@ func (run *run) measureScenario(ctx context.Context) error {
 			return err
 		}
 	}
+	if run.Scenario == Production {
+		if err := run.enableBinlog(ctx); err != nil {
+			return err
+		}
+	}
 	stopTraffic, stopChurn := func() {}, func() {}
 	if run.Scenario.includesScenario(Live) {
 		started := concurrency.System.NewEvent()

@@ -3,9 +3,12 @@ package bench
 import (
 	"context"
 	"errors"
+	"fmt"
 	"time"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/jobs/binlogrecord"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/tools/workload"
@@ -27,6 +30,20 @@ func (run *run) restartMetaNodes(ctx context.Context, environment ...string) err
 	return nil
 }
 
+// enableBinlog does nothing on the nodes of a release that has none.
+func (run *run) enableBinlog(ctx context.Context) error {
+	meta := run.client.Meta
+	if err := meta.LoadVersion(ctx); err != nil || !meta.Gate.IsEnabled(clusterversion.Binlog) {
+		return err
+	}
+	if _, err := binlogrecord.NewController(meta.Runtime, meta.KV, meta).Enable(ctx, binlogrecord.Options{}); err != nil {
+		return fmt.Errorf("enable the binlog: %w", err)
+	}
+	run.report.IsBinlogEnabled = true
+	run.logEvent("enabled the binlog")
+	return nil
+}
+
 // measureTextBuild measures the second build of Production, under the traffic of the first.
 func (run *run) measureTextBuild(ctx context.Context) error {
 	// The latency before the statement must not include the verification of the first index.
@@ -35,7 +52,7 @@ func (run *run) measureTextBuild(ctx context.Context) error {
 	}
 	run.IndexDefinitions, run.indexNamePrefix = []string{workload.TextIndexDefinition}, "text_index_"
 	report := makeReport(run.Options)
-	report.RangeCount, report.StoredBytes = run.firstReport.RangeCount, run.firstReport.StoredBytes
+	report.RangeCount, report.StoredBytes, report.IsBinlogEnabled = run.firstReport.RangeCount, run.firstReport.StoredBytes, run.firstReport.IsBinlogEnabled
 	run.report, run.firstReport.TextIndex = report, report
 	return run.measureBuild(ctx, func() {})
 }

@@ -23,10 +23,11 @@ type Report struct {
 	RowLimit     uint64           `json:"row_limit"`
 	RowCount     uint64           `json:"row_count"`
 	// RangeCount is the number of ranges of the loaded table.
-	RangeCount   int                 `json:"range_count"`
-	Statement    string              `json:"statement"`
-	RewriteCount int                 `json:"rewrite_count"`
-	TableState   workload.TableState `json:"table_state,omitempty"`
+	RangeCount      int                 `json:"range_count"`
+	Statement       string              `json:"statement"`
+	RewriteCount    int                 `json:"rewrite_count"`
+	TableState      workload.TableState `json:"table_state,omitempty"`
+	IsBinlogEnabled bool                `json:"is_binlog_enabled"`
 	// StoredBytes is the size of the files of all stores before the build.
 	StoredBytes uint64 `json:"stored_bytes"`
 	// ServedRowCount is the number of rows that the stores sent to the build. It is omitted after
