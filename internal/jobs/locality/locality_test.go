@@ -62,7 +62,7 @@ func TestWorkersGetEqualSharesAndLocalSubtasks(t *testing.T) {
 		}
 	}
 	topology, random := NewTopology(stores, workers), rand.New(rand.NewPCG(1, 2))
-	require.Equal(t, remoteWorkerCount, topology.CountRemoteWorkers())
+	require.Equal(t, hostCount, topology.CountSharedHosts())
 	var planned []*pb.Span
 	var ranges []RangeLocation
 	for index := range plannedCount * rangesPerSpan {

@@ -42,16 +42,6 @@ func (topology *Topology) IsSharedHost(host string) bool { return topology.hasLo
 // GetSharedHost returns the host of a store, or "" if that has no worker.
 func (topology *Topology) GetSharedHost(storeID uint64) string { return topology.localHosts[storeID] }
 
-// CountRemoteWorkers returns the number of workers that are not on a shared host.
-func (topology *Topology) CountRemoteWorkers() (count int) {
-	for _, worker := range topology.workers {
-		if !topology.IsSharedHost(worker.Host) {
-			count++
-		}
-	}
-	return count
-}
-
 // ListSharedHosts returns the shared hosts of a range's voters, with that of its leader first.
 func (topology *Topology) ListSharedHosts(route *pb.RangeRoute) (hosts []string) {
 	for _, replica := range route.Range.Replicas {

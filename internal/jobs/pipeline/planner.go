@@ -8,6 +8,7 @@ import (
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/locality"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sizing"
@@ -54,7 +55,12 @@ func (planner *Planner) ChooseLayout(ctx context.Context, driver *owner.Driver, 
 		}
 		if err = planner.reserveSpace(driver, layout, stores); err == nil {
 			layout.Plan.EstimatedWriteSeconds = layout.EstimateWriteSeconds(stores)
-			layout.Plan.StripeCount = uint32(cmp.Or(planner.options.StripeCount, layout.ChooseStripeCount(stores)))
+			stripeCount := layout.ChooseStripeCount(stores)
+			if layout.Plan.HasVolatileRuns && locality.NewTopology(stores, workers).CountSharedHosts() > 0 {
+				// The only copy stays on its worker's host.
+				stripeCount = 1
+			}
+			layout.Plan.StripeCount = uint32(cmp.Or(planner.options.StripeCount, stripeCount))
 			if layout.NeedsCombine {
 				layout.Plan.PartitionsPerSlice = sizing.ChoosePartitionsPerSlice(layout.Plan)
 			}

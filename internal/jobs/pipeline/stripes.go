@@ -24,6 +24,7 @@ type stripeWriter struct {
 	name                      string
 	partitionsPerSlice        uint32
 	stripeCount, stripeLength int
+	rotation                  uint64
 	uploads                   *concurrency.Group
 	ctx                       context.Context
 	cancel                    context.CancelFunc
@@ -35,7 +36,7 @@ type stripeWriter struct {
 }
 
 func (task *execution) newStripeWriter(ctx context.Context, name string, partitionsPerSlice uint32) *stripeWriter {
-	writer, partitionCount := &stripeWriter{task: task, name: name, partitionsPerSlice: partitionsPerSlice}, len(task.Plan.PartitionKeys)
+	writer, partitionCount := &stripeWriter{task: task, name: name, partitionsPerSlice: partitionsPerSlice, rotation: task.NextSequenceNumber()}, len(task.Plan.PartitionKeys)
 	writer.stripeLength = (partitionCount-1)/max(int(task.Job.Plan.StripeCount), 1) + 1
 	if partitionsPerSlice > 0 {
 		// A combine reads all partitions of few runs.
@@ -67,7 +68,7 @@ func (writer *stripeWriter) startUpload(stripe sortrun.Stripe) {
 			upload.placement.ReadGroup = runcopies.StoreGroup{Index: stripeIndex, Count: writer.stripeCount}
 		}
 	}
-	upload.placement.Seed = upload.part.FileName
+	upload.placement.Seed, upload.placement.Rotation = upload.part.FileName, writer.rotation
 	writer.parts, writer.entryCount = append(writer.parts, upload.part), writer.entryCount+stripe.RowCount
 	writePart := func() error {
 		if err := faults.Reach(ctx, "worker.scan.before_write_run"); err != nil {

@@ -44,6 +44,8 @@ type Placement struct {
 	IsSuspect     func(storeID uint64) bool
 	// ReadGroup is preferred for the first copy, which merges read.
 	ReadGroup StoreGroup
+	// Consecutive values of Rotation select the equally good stores of ReadGroup in turn, which is more even than Seed.
+	Rotation uint64
 	// LocalHost, if set, is preferred for one copy, which then crosses no network.
 	LocalHost string
 }
@@ -63,12 +65,12 @@ func (placement Placement) ChooseStores(stores []*pb.StoreStatus, holders []uint
 	}
 	// The first copy is chosen last, because its group has stores in every zone and the local host has not.
 	for len(chosen) < count && len(candidates) > 0 {
-		prefersGroup := isGroupMember != nil && (len(holders) == 0 && len(chosen) == count-1 || placement.LocalHost == "")
-		var bestPosition, bestPenalty int
-		var bestRank uint64
-		for position, status := range candidates {
-			store, host := status.Store, status.Store.GetHost()
-			penalty, rank := placement.computeHealthPenalty(status), xxh3.HashStringSeed(placement.Seed, store.StoreId)
+		isReadCopy := isGroupMember != nil && len(holders) == 0 && len(chosen) == count-1
+		prefersGroup := isReadCopy || isGroupMember != nil && placement.LocalHost == ""
+		var ties []*pb.StoreStatus
+		var bestPenalty int
+		for _, status := range candidates {
+			store, host, penalty := status.Store, status.Store.GetHost(), placement.computeHealthPenalty(status)
 			if slices.Contains(hosts, host) {
 				penalty += sameHostPenalty
 			}
@@ -78,18 +80,28 @@ func (placement Placement) ChooseStores(stores []*pb.StoreStatus, holders []uint
 			if prefersGroup && !isGroupMember[store.StoreId] || !prefersGroup && host != placement.LocalHost {
 				penalty += unpreferredPenalty
 			}
-			if position == 0 || cmp.Or(cmp.Compare(penalty, bestPenalty), cmp.Compare(rank, bestRank)) < 0 {
-				bestPosition, bestPenalty, bestRank = position, penalty, rank
+			if len(ties) == 0 || penalty < bestPenalty {
+				ties, bestPenalty = append(ties[:0], status), penalty
+			} else if penalty == bestPenalty {
+				ties = append(ties, status)
 			}
 		}
-		best := candidates[bestPosition].Store
+		best := placement.breakTie(ties, isReadCopy)
 		chosen, zones, hosts = append(chosen, best.StoreId), append(zones, best.Zone), append(hosts, best.GetHost())
-		candidates = slices.Delete(candidates, bestPosition, bestPosition+1)
+		candidates = slices.DeleteFunc(candidates, func(status *pb.StoreStatus) bool { return status.Store == best })
 	}
 	if isGroupMember != nil {
 		slices.Reverse(chosen)
 	}
 	return chosen
+}
+
+func (placement Placement) breakTie(ties []*pb.StoreStatus, isRotating bool) *pb.StoreAddress {
+	if isRotating {
+		return ties[placement.Rotation%uint64(len(ties))].Store
+	}
+	getRank := func(status *pb.StoreStatus) uint64 { return xxh3.HashStringSeed(placement.Seed, status.Store.StoreId) }
+	return slices.MinFunc(ties, func(left, right *pb.StoreStatus) int { return cmp.Compare(getRank(left), getRank(right)) }).Store
 }
 
 func (placement Placement) computeHealthPenalty(status *pb.StoreStatus) int {

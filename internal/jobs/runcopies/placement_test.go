@@ -50,3 +50,13 @@ func TestUnhealthyLocalStoresGetNoCopy(t *testing.T) {
 		require.GreaterOrEqual(t, storeID, uint64(2))
 	}
 }
+
+func TestConsecutiveRunsUseEachStoreOfAGroupOnce(t *testing.T) {
+	stores, storeIDs := makeStores(18, 3), map[uint64]bool{}
+	// The group has 8 stores outside the local zone.
+	for rotation := range uint64(8) {
+		placement := Placement{ReadGroup: StoreGroup{Count: 3}, Rotation: rotation, LocalHost: "host-0", IsSuspect: func(uint64) bool { return false }}
+		storeIDs[placement.ChooseStores(stores, nil, 2)[0]] = true
+	}
+	require.Len(t, storeIDs, 8)
+}

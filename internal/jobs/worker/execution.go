@@ -49,8 +49,8 @@ type Execution struct {
 	slot                    *slot
 
 	// SharedHost is the worker's host if that had a live store when the claim started, and other stores had other hosts.
-	SharedHost string
-	topology   *locality.Topology
+	SharedHost  string
+	workerCount int
 	// Subtask is the last committed record, written at modRevision.
 	Subtask     *pb.Subtask
 	modRevision int64
@@ -75,6 +75,9 @@ type slot struct {
 func GetSlotBuffers[Buffers any](task *Execution) *Buffers {
 	return loadOrCreate[Buffers](&task.slot.buffers)
 }
+
+// NextSequenceNumber returns consecutive numbers to the executions of one worker. The first is random.
+func (task *Execution) NextSequenceNumber() uint64 { return task.worker.sequenceNumber.Add(1) }
 
 // GetClaimState returns the State that all attempts of one claim share. It starts as the zero value.
 func GetClaimState[State any](task *Execution) *State { return loadOrCreate[State](&task.claimState) }
@@ -134,7 +137,7 @@ func (task *Execution) readTopology(ctx context.Context) {
 	workers := task.worker.load.workers
 	task.Mirror.Unlock()
 	topology, host := locality.NewTopology(stores, workers), task.Registration.Host
-	if task.topology = topology; topology.IsSharedHost(host) {
+	if task.workerCount = len(workers); topology.IsSharedHost(host) {
 		task.SharedHost = host
 		task.KV.SetLocalStores(func(storeID uint64) bool { return topology.GetSharedHost(storeID) == host })
 	}

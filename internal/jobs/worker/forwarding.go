@@ -13,7 +13,7 @@ type ForwardingMode string
 
 // The forwarding modes. Any other value acts as ForwardAuto.
 const (
-	// ForwardAuto forwards if the stores have more network links than the workers. Otherwise forwarding would only
+	// ForwardAuto forwards if the stores have more network links than the workers, and none is this worker's. Otherwise forwarding would only
 	// move work into the processes that serve the foreground. See journal/forwarded-uploads.md.
 	ForwardAuto   ForwardingMode = "auto"
 	ForwardAlways ForwardingMode = "always"
@@ -33,11 +33,10 @@ func (task *Execution) ShouldForwardUploads(ctx context.Context) bool {
 	return task.SharedHost == "" && storeHostCount > workerCount
 }
 
-// countStoreHostsAndWorkers counts only the workers that have links of their own.
 func (task *Execution) countStoreHostsAndWorkers(ctx context.Context) (storeHostCount, workerCount int) {
 	// After a failure, the list is empty.
 	stores, _ := task.Stores.ListStores(ctx)
-	return countHosts(stores), max(task.topology.CountRemoteWorkers(), 1)
+	return countHosts(stores), max(task.workerCount, 1)
 }
 
 func countHosts(stores []*pb.StoreStatus) int {

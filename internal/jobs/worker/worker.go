@@ -12,6 +12,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"rangefill/internal/cluster/kvclient"
@@ -64,9 +65,10 @@ type Config struct {
 
 type worker struct {
 	Config
-	lease  metakv.LeaseID
-	jobs   *queue.Client
-	limits StageLimits
+	lease          metakv.LeaseID
+	jobs           *queue.Client
+	limits         StageLimits
+	sequenceNumber atomic.Uint64
 
 	// The mirror's mutex guards the fields below.
 	executions []*Execution
@@ -101,6 +103,7 @@ func Run(ctx context.Context, config Config, lease metakv.LeaseID) error {
 		limiters:        makeLimiters(),
 		requestedClaims: map[subtaskID]bool{}, blockedJobs: takeover.BlockedJobs{}, isChanged: true,
 	}
+	worker.sequenceNumber.Store(config.Runtime.Uint64())
 	revision, err := worker.writeRegistration(ctx)
 	if err != nil {
 		return err
