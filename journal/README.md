@@ -39,7 +39,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [old-meta-reconciliation](old-meta-reconciliation.md): what `accept-old-meta` learns from the stores.
 - [fault-model-exceptions](fault-model-exceptions.md): why each case outside the fault model has no fix.
 - [partial-partitions](partial-partitions.md): relays for unreachable nodes, and disk faults on meta nodes.
-- [timestamp-oracle](timestamp-oracle.md): serving timestamps from the meta leader.
+- [timestamp-oracle](timestamp-oracle.md): the clock and the reservation of timestamps, and serving them from the meta leader.
+- [leaderless-timestamps](leaderless-timestamps.md): serving them from any majority of the meta nodes instead.
 - [directory-and-scheduler](directory-and-scheduler.md): the directory and the scheduler at 400,000 ranges.
 - [meta-failover](meta-failover.md): a copy of the directory on the followers, and filling a cold cache.
 - [failover](failover.md): what each fault costs a client, and suspicions ahead of the long timeouts.

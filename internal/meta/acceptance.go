@@ -128,16 +128,16 @@ func (service service) AcceptOldMeta(ctx context.Context, request *pb.AcceptOldM
 	if request.IsCheckOnly {
 		return response, nil
 	}
-	leader.oracle.SkipPast(latest.Timestamp)
 	lastPosition := slices.MaxFunc(positions, func(left, right *pb.MetaPosition) int { return cmp.Compare(left.Timestamp, right.Timestamp) })
-	leader.oracle.RestoreAnchors(lastPosition.Timestamp, lastPosition.ClockAnchors)
-	if err = leader.meta.SkipForgottenIDs(ctx, latest); err == nil {
-		// Without its counter, a sequence continues after the greatest value in its table.
-		_, err = leader.meta.KV.Commit(ctx, nil, metakv.DeletePrefix(metakv.SequencePrefix))
+	skipContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(leader.ctx, cancel)()
+	if err = leader.oracle.SkipPast(skipContext, latest.Timestamp, lastPosition.Timestamp, lastPosition.ClockAnchors); err == nil {
+		err = leader.meta.SkipForgottenIDs(ctx, latest)
 	}
 	if err == nil {
-		// A grant shows that the new high-water mark is durable.
-		_, err = leader.meta.GetTimestamp(ctx)
+		// Without its counter, a sequence continues after the greatest value in its table.
+		_, err = leader.meta.KV.Commit(ctx, nil, metakv.DeletePrefix(metakv.SequencePrefix))
 	}
 	if err == nil {
 		err = leader.catalog.ReconcileWithStores(ctx, evidence)

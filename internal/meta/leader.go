@@ -23,12 +23,6 @@ import (
 
 const takeoverRetryInterval = 100 * time.Millisecond
 
-// timestampSource is the part of a leader that serves timestamps.
-type timestampSource struct {
-	leadership Leadership
-	oracle     *timestamp.Oracle
-}
-
 // leader is the state of one period of leadership. Only the directory outlives the period.
 type leader struct {
 	// ctx ends with the period.
@@ -36,7 +30,7 @@ type leader struct {
 	meta    *metaclient.Client
 	runtime concurrency.Runtime
 
-	timestampSource
+	oracle      *timestamp.Oracle
 	registry    *registry.Registry
 	directory   *directory.Directory
 	directoryID uint64
@@ -94,12 +88,11 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 		return cmp.Or(server.member.WaitForLeadership(ctx, false), errors.New("etcd leadership ended"))
 	})
 	group.Go(func() error {
-		defer server.timestamps.Store(nil)
-		leader, err := server.loadLeader(ctx)
+		defer server.oracle.Store(nil)
+		leader, err := server.loadLeader(ctx, group)
 		if err != nil {
 			return err
 		}
-		group.Go(func() error { return leader.oracle.Run(ctx) })
 		group.Go(leader.registry.Run)
 		group.Go(leader.applyQueuedReports)
 		runTask(leader.keyspaces.Run)
@@ -138,21 +131,20 @@ func (server *Server) serveAsLeader(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (server *Server) loadLeader(ctx context.Context) (_ *leader, err error) {
+// loadLeader starts the oracle in group.
+func (server *Server) loadLeader(ctx context.Context, group *concurrency.Group) (_ *leader, err error) {
 	leader := &leader{
 		ctx: ctx, meta: server.meta, runtime: server.runtime,
 		directory: server.directory, directoryID: server.runtime.Uint64() | 1, isDirectoryInherited: server.hasRecentDirectory(),
 		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
 	}
-	leader.leadership = server.member.BeginLeadership(ctx)
-	if leader.oracle, err = timestamp.Start(ctx, timestamp.Config{
-		Runtime: server.runtime, Store: server.meta.KV,
-		ConfirmLeadership: leader.leadership.Confirm, ReadAsLeader: server.member.ReadAsLeader,
-	}); err != nil {
+	server.member.BeginLeadership()
+	if leader.oracle, err = server.startOracle(ctx); err != nil {
 		return nil, err
 	}
 	// Every statement needs a timestamp, and the rest of the takeover takes several syncs.
-	server.timestamps.Store(&leader.timestampSource)
+	server.oracle.Store(leader.oracle)
+	group.Go(func() error { return leader.oracle.Run(ctx) })
 	if err := registry.RecordRecovery(ctx, server.meta.KV, server.member.GetRecoveryCount(), server.member.HasStartedAsSurvivor()); err != nil {
 		return nil, err
 	}

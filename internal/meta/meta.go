@@ -1,4 +1,4 @@
-// Package meta is the meta role: an etcd member and, on the etcd leader, the timestamp oracle, the
+// Package meta is the meta role: an etcd member, an issuer of timestamps and, on the etcd leader, the oracle, the
 // range directory, the store registry, keyspace creation and removal, the scheduler and the garbage
 // collector.
 //
@@ -85,7 +85,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	if err == nil {
 		defer socketPoller.Close()
 	}
-	server = NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta, socketPoller})
+	server = NewServer(config.Name, options, environment.Logger, environment.Meta, kvclient.Connect(environment.Meta), embeddedMember{etcdMember, environment.Meta})
 	server.localStore = metakv.NewEtcd(rpc.NewFailover(environment.Meta.Pool, []string{config.AdvertiseAddress}))
 
 	var duties sync.WaitGroup
@@ -94,7 +94,7 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 	defer cancel()
 	duties.Go(func() { server.Run(ctx) })
 	frames := rpc.NewFrameServer(map[string]rpc.FrameHandler{
-		rpc.TimestampProtocol: service{server: server}.serveTimestamps, rpc.LeaderProbeProtocol: etcdMember.AnswerProbes,
+		rpc.TimestampProtocol: server.serveTimestamps, rpc.LeaderProbeProtocol: servePings,
 	})
 	frames.Poller = socketPoller
 	frames.RelayToPeers(environment.Meta.Pool)
@@ -110,15 +110,13 @@ func Run(ctx context.Context, environment *node.Environment, options Options) er
 
 type embeddedMember struct {
 	*member.Member
-	meta         *metaclient.Client
-	socketPoller *poller.Poller
+	meta *metaclient.Client
 }
 
 // BeginLeadership implements Member.
-func (embedded embeddedMember) BeginLeadership(ctx context.Context) Leadership {
+func (embedded embeddedMember) BeginLeadership() {
 	// This node's etcd calls go to its own member, not to a predecessor that may be paused.
 	embedded.meta.PreferMember(embedded.GetLeaderAddress())
-	return embedded.NewLeadership(ctx, embedded.socketPoller)
 }
 
 // RecoverFromSurvivor makes the stopped meta node with dataDirectory the only member from its next start on.

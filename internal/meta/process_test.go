@@ -11,14 +11,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/meta/rangeadmin"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
-	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/rpc/rpctest"
 )
 
 // startProcesses starts a cluster of real processes. The testCluster has only its client.
@@ -50,43 +49,37 @@ func (cluster *testCluster) requireRowCount(database *sql.DB, expected int) {
 	require.Equal(cluster.t, expected, actual)
 }
 
-func TestPausedLeaderGrantsNoStaleTimestamp(t *testing.T) {
+// Each client alternates with the others, so each timestamp must exceed the last one of any client.
+func TestTimestampsRiseWhileMetaNodesPauseAndRestart(t *testing.T) {
 	processes, cluster := startProcesses(t, 3)
-	credentials, err := rpc.LoadCredentials(processes.CertsDirectory)
-	require.NoError(t, err)
+	clients := []*metaclient.Client{cluster.client, clustertest.ConnectMeta(t, processes), clustertest.ConnectMeta(t, processes)}
+	lastTimestamp := cluster.getTimestamp()
+	checkTimestampsFor := func(duration time.Duration) {
+		longestWait := time.Duration(0)
+		for startTime := time.Now(); time.Since(startTime) < duration; {
+			for _, client := range clients {
+				requestTime := time.Now()
+				timestamp, err := client.GetTimestamp(cluster.ctx)
+				require.NoError(t, err)
+				require.Greater(t, timestamp, lastTimestamp)
+				lastTimestamp, longestWait = timestamp, max(longestWait, time.Since(requestTime))
+			}
+		}
+		t.Logf("longest_wait=%s", longestWait)
+	}
+	checkTimestampsFor(time.Second)
 	for range 2 {
-		cluster.getTimestamp()
-		leader := processes.GetNodes(node.RoleMeta)[cluster.findLeader()]
-		connection, err := rpc.DialTLS(cluster.ctx, credentials, leader.Address, rpc.TimestampProtocol)
-		require.NoError(t, err)
-		client := rpctest.WrapConn(t, connection)
-		var response pb.TimestampResponse
-		cluster.waitUntil("the leader names a follower", func() bool {
-			require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
-			require.NoError(t, client.Receive(&response))
-			require.Empty(t, response.Error)
-			return response.FollowerToken != 0
-		})
-		connection, err = rpc.DialTLS(cluster.ctx, credentials, response.FollowerAddress, rpc.LeaderProbeProtocol)
-		require.NoError(t, err)
-		follower := rpctest.WrapConn(t, connection)
-		probeToken := func() uint64 {
-			var reply pb.LeaderProbeResponse
-			require.NoError(t, follower.Send(&pb.TimestampRequest{}))
-			require.NoError(t, follower.Receive(&reply))
-			return reply.Token
-		}
-		require.Equal(t, response.FollowerToken, probeToken())
-		require.NoError(t, processes.PauseNode(leader.Name))
-		lowerBound := cluster.getTimestamp()
-		require.NotEqual(t, response.FollowerToken, probeToken())
-		// The request waits in the socket, so the old leader reads it before it learns of its successor.
-		require.NoError(t, client.Send(&pb.TimestampRequest{Count: 1}))
-		require.NoError(t, processes.ResumeNode(leader.Name))
-		require.NoError(t, client.Receive(&response))
-		if response.Error == "" {
-			require.Greater(t, response.FirstTimestamp, lowerBound)
-		}
+		leaderName := processes.GetNodes(node.RoleMeta)[cluster.findLeader()].Name
+		require.NoError(t, processes.PauseNode(leaderName))
+		checkTimestampsFor(1500 * time.Millisecond)
+		// The old leader answers the requests in its sockets before it learns of its successor.
+		require.NoError(t, processes.ResumeNode(leaderName))
+		checkTimestampsFor(500 * time.Millisecond)
+		leaderName = processes.GetNodes(node.RoleMeta)[cluster.findLeader()].Name
+		require.NoError(t, processes.KillNode(leaderName))
+		checkTimestampsFor(time.Second)
+		require.NoError(t, processes.RestartNode(cluster.ctx, leaderName))
+		checkTimestampsFor(time.Second)
 	}
 }
 

@@ -15,8 +15,8 @@ import (
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/meta/directory"
 	"rangefill/internal/meta/registry"
+	"rangefill/internal/meta/timestamp"
 	"rangefill/internal/platform/concurrency"
-	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -24,8 +24,12 @@ import (
 type Member interface {
 	// WaitForLeadership returns nil once isLeader says whether the member leads, or ctx.Err().
 	WaitForLeadership(ctx context.Context, isLeader bool) error
-	// BeginLeadership starts a period that ends with ctx.
-	BeginLeadership(ctx context.Context) Leadership
+	// BeginLeadership is called at the start of each period of leadership.
+	BeginLeadership()
+	// ListVoterAddresses is timestamp.Config.ListVoterAddresses.
+	ListVoterAddresses() []string
+	// GetRecordedAddress returns this node's address among the voters, at which it need not listen.
+	GetRecordedAddress() string
 	// ReadAsLeader is timestamp.Config.ReadAsLeader.
 	ReadAsLeader(ctx context.Context, key string) ([]byte, error)
 	GetLeaderAddress() string
@@ -35,12 +39,6 @@ type Member interface {
 	HasStartedAsSurvivor() bool
 	// HasResumedWithoutProof reports whether a member has started as a sole survivor, or without a leader on a disk that may be a copy.
 	HasResumedWithoutProof() bool
-}
-
-// Leadership is one period in which a Member leads. member.Leadership describes the methods.
-type Leadership interface {
-	Confirm(finish func(isConfirmed bool))
-	FindFollower() (token uint64, address string)
 }
 
 // Server is the part of a meta node that outlives leadership, without etcd and the network.
@@ -71,8 +69,9 @@ type Server struct {
 	containedWriteCounts sync.Map
 	// leader is nil unless this node leads and is ready to serve.
 	leader atomic.Pointer[leader]
-	// timestamps is set earlier than leader, once the oracle has fenced its predecessors.
-	timestamps atomic.Pointer[timestampSource]
+	// oracle is set earlier than leader, once it has fenced its predecessors.
+	oracle atomic.Pointer[timestamp.Oracle]
+	issuer *timestamp.Issuer
 }
 
 // NewServer returns a server that is idle until Run.
@@ -81,13 +80,14 @@ func NewServer(name string, options Options, logger *slog.Logger, meta *metaclie
 	options.StoreLostTimeout = cmp.Or(options.StoreLostTimeout, DefaultStoreLostTimeout)
 	return &Server{
 		name: name, options: options, runtime: meta.Runtime, logger: logger, meta: meta, kv: kv, member: member, directory: directory.New(), localStore: meta.KV,
-		jobQueueFeed: metaclient.NewChangeFeed(meta.Runtime, metakv.JobQueuePrefix),
+		jobQueueFeed: metaclient.NewChangeFeed(meta.Runtime, metakv.JobQueuePrefix), issuer: timestamp.NewIssuer(meta.Runtime, member.GetRecoveryCount),
 	}
 }
 
 // Register adds the Meta service to a gRPC server.
 func (server *Server) Register(registrar grpc.ServiceRegistrar) {
 	pb.RegisterMetaServer(registrar, service{server: server})
+	pb.RegisterTimestampIssuerServer(registrar, server.issuer)
 }
 
 // Run performs the node's duties until ctx ends.
@@ -98,13 +98,4 @@ func (server *Server) Run(ctx context.Context) {
 	duties.Go(func() { server.runJobQueueFeed(ctx) })
 	server.followLeadership(ctx)
 	duties.Wait()
-}
-
-// GrantTimestamps is timestamp.Oracle.Grant. Only the leader grants.
-func (server *Server) GrantTimestamps(ctx context.Context, count uint32, finish func(firstTimestamp uint64, err error)) {
-	if source := server.timestamps.Load(); source == nil {
-		finish(0, rpc.NewRedirectError(server.member.GetLeaderAddress()))
-	} else {
-		source.oracle.Grant(ctx, count, finish)
-	}
 }

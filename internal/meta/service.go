@@ -46,37 +46,6 @@ func (service service) getLeader() (*leader, error) {
 	return nil, rpc.NewRedirectError(service.server.member.GetLeaderAddress())
 }
 
-// serveTimestamps is the rpc.FrameHandler of rpc.TimestampProtocol.
-func (service service) serveTimestamps(ctx context.Context, connection *rpc.FrameConn) {
-	_ = connection.Receive(func(frame []byte) error {
-		var request pb.TimestampRequest
-		if err := request.UnmarshalVT(frame); err != nil {
-			return err
-		}
-		response := &pb.TimestampResponse{RequestId: request.RequestId}
-		sendResponse := func(firstTimestamp uint64, err error) {
-			response.FirstTimestamp = firstTimestamp
-			if err != nil {
-				response.Error = status.Convert(err).Message()
-			}
-			if err := connection.Send(response); err != nil {
-				connection.Close(err)
-			}
-		}
-		source := service.server.timestamps.Load()
-		if source != nil {
-			response.FollowerToken, response.FollowerAddress = source.leadership.FindFollower()
-		}
-		if request.FollowerToken != 0 && request.FollowerToken == response.FollowerToken {
-			response.IsTentative, response.FollowerToken, response.FollowerAddress = true, 0, ""
-			sendResponse(source.oracle.GrantTentatively(request.Count))
-		} else {
-			service.server.GrantTimestamps(ctx, request.Count, sendResponse)
-		}
-		return nil
-	}, nil)
-}
-
 func (service service) RegisterStore(ctx context.Context, request *pb.RegisterStoreRequest) (*pb.RegisterStoreResponse, error) {
 	if err := rpc.ValidateAddress(request.Address); err != nil {
 		return nil, status.Errorf(codes.InvalidArgument, "--advertise of store %q: %v", request.Name, err)

@@ -18,7 +18,7 @@ const staleReadMessage = "a read missed an acknowledged write"
 // packetFilterDelay is well below the timeout after which a leader without a quorum steps down.
 const packetFilterDelay = 40 * time.Millisecond
 
-// The gateway still has the follower's token, so the deposed oracle grants it an old timestamp.
+// The deposed leader still grants timestamps, under a high-water mark that it can no longer extend.
 func TestDeposedMetaLeaderCausesNoStaleRead(t *testing.T) {
 	runDeposedLeaderCases(t, node.RoleMeta)
 }

@@ -30,7 +30,6 @@ var safeguardTests = map[faults.Safeguard]struct{ name, expectedFailure string }
 	faults.ReadTracking:          {"TestOnePhaseCommitAfterBuildMaintainsIndex", wrongEntryPattern},
 	faults.TransactionIdentity:   {"TestEarlyFailureRollsBackNoOtherCommit", lostPartMessage},
 	faults.FollowerConfirmation:  {"TestDeposedRangeLeaderCausesNoStaleRead/reachable_followers", staleReadMessage},
-	faults.OracleConfirmation:    {"TestDeposedMetaLeaderCausesNoStaleRead/reachable_followers", staleReadMessage},
 	faults.StagedReadTracking:    {"TestParallelCommitAcrossValidationAddsNoDuplicate/txn.before_commit_primary", "a unique index has a duplicate"},
 	faults.IngestSync:            {"TestPublicIndexSurvivesPowerLossAndDestroyedStore", damagedSegmentMessage},
 	faults.OldDiskCheck:          {"TestOldOrEmptyDiskDoesNotFormQuorum/store/old", "an acknowledged write is lost"},

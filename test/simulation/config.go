@@ -129,6 +129,7 @@ type Faults struct {
 	// The relative frequencies of the kinds of fault.
 	WorkerWeight, WorkerCutWeight, GatewayWeight, MetaWeight, ControlWeight, DeposedLeaderWeight          int
 	StoreWeight, DiskLossWeight, DivergentLogWeight, StalledSyncWeight, FileDamageWeight, PartitionWeight int
+	IssuerWeight                                                                                          int
 	// The probabilities per message.
 	LossProbability, DuplicateProbability, LongDelayProbability, LatePrewriteProbability float64
 	// LostResolveProbability drops a lazy commit, so that another transaction must recover its lock.
@@ -229,6 +230,7 @@ func NewConfig(seed uint64) Config {
 
 // Statistics counts what happened in runs, so that a test can show that it exercised its subject.
 type Statistics struct {
+	ExtraTimestampCount                                                               int
 	PublicCount, RollbackCount, DuplicateKeyCount, ComparisonCount                    int
 	CheckpointCount, CombineCheckpointCount, RescanCheckpointCount, SubtaskSplitCount int
 	PauseCount, ElectionCount, OwnerReturnCount, RevocationCount                      int

@@ -112,6 +112,7 @@ func (world *world) injectFault(worker *machine) {
 		}},
 		{config.GatewayWeight, func() { world.injectProcessFault(drawElement(world.scheduler, world.gateways)) }},
 		{config.MetaWeight, world.injectMetaFault},
+		{config.IssuerWeight, world.injectIssuerFault},
 		{config.StoreWeight, world.injectStoreFault},
 		{config.DiskLossWeight, func() { world.runSequence((*faultSequence).loseAcknowledgedWrites) }},
 		{config.DivergentLogWeight, func() { world.runSequence((*faultSequence).restoreDivergentLog) }},

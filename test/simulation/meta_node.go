@@ -3,22 +3,19 @@ package simulation
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"google.golang.org/grpc"
-	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/meta"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
-	"rangefill/internal/rpc/pb"
 )
 
 const (
-	// Two meta nodes suffice for a deposed leader, since etcd's quorum is not simulated.
-	metaCount       = 2
-	timestampMethod = "/timestamps"
+	metaCount = 3
 	// leadershipPollInterval also bounds the time for which a running leader misses its deposition.
 	leadershipPollInterval = 200 * time.Millisecond
 )
@@ -40,17 +37,15 @@ func (member metaMember) WaitForLeadership(ctx context.Context, isLeader bool) e
 	return ctx.Err()
 }
 
-// BeginLeadership can rely on isLeader, because a member is elected only after its last period has ended.
-func (member metaMember) BeginLeadership(ctx context.Context) meta.Leadership {
-	return metaLeadership(func() bool { return member.isLeader() && ctx.Err() == nil })
+func (metaMember) BeginLeadership() {}
+
+func (member metaMember) ListVoterAddresses() []string {
+	return listNames(slices.DeleteFunc(slices.Clone(member.world.metas), func(listed *machine) bool { return slices.Contains(member.world.nonVoters, listed) }))
 }
 
-// metaLeadership implements meta.Leadership without followers.
-type metaLeadership func() bool
+func (member metaMember) GetRecordedAddress() string { return member.name }
 
-func (isLeader metaLeadership) Confirm(finish func(bool)) { finish(isLeader()) }
-func (metaLeadership) FindFollower() (uint64, string)     { return 0, "" }
-
+// ReadAsLeader refuses, so that all timestamps come from the issuers.
 func (metaMember) ReadAsLeader(context.Context, string) ([]byte, error) {
 	return nil, rpc.NewRedirectError("")
 }
@@ -67,25 +62,8 @@ func (world *world) runMeta(_ int, node *nodeProcess) {
 	server := meta.NewServer(node.name, world.config.Meta, node.logger, node.meta, node.kv, metaMember{node})
 	opened := newListener(node.context, node.process)
 	server.Register(opened)
-	opened.methods[timestampMethod] = func(stream *serverStream) error {
-		if err := stream.RecvMsg(&pb.TimestampRequest{}); err != nil {
-			return err
-		}
-		var timestamp uint64
-		var err error
-		finished := node.NewEvent()
-		server.GrantTimestamps(stream.context, 1, func(granted uint64, cause error) {
-			timestamp, err = granted, cause
-			finished.Set()
-		})
-		if err := finished.Wait(stream.context); err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
-		if err != nil {
-			return status.Error(codes.Unavailable, err.Error())
-		}
-		return stream.SendMsg(&pb.TimestampResponse{FirstTimestamp: timestamp})
-	}
+	opened.methods[timestampMethod] = func(stream *serverStream) error { return serveTimestamps(node, server, stream) }
+	delaySyncs(node, opened)
 	opened.handlers.Go(func() { server.Run(node.context) })
 	world.serveRequests(opened)
 }
@@ -94,6 +72,7 @@ func (world *world) runMeta(_ int, node *nodeProcess) {
 type metaTransport struct {
 	client    *nodeProcess
 	metaIndex int
+	timestampClient
 }
 
 func (transport *metaTransport) CallLeader(ctx context.Context, attemptTimeout time.Duration, attempt func(context.Context, grpc.ClientConnInterface) error) (err error) {
@@ -108,14 +87,6 @@ func (transport *metaTransport) CallLeader(ctx context.Context, attemptTimeout t
 		transport.metaIndex = (metaIndex + 1) % metaCount
 	}
 	return errors.Join(ctx.Err(), errors.New(status.Convert(err).Message()))
-}
-
-func (transport *metaTransport) GetTimestamp(ctx context.Context) (uint64, error) {
-	response := &pb.TimestampResponse{}
-	err := transport.CallLeader(ctx, time.Second, func(ctx context.Context, leader grpc.ClientConnInterface) error {
-		return leader.Invoke(ctx, timestampMethod, &pb.TimestampRequest{}, response)
-	})
-	return response.FirstTimestamp, err
 }
 
 func (transport *metaTransport) GetConnection(address string, _ rpc.TrafficClass) (grpc.ClientConnInterface, error) {

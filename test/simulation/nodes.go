@@ -66,7 +66,7 @@ func (world *world) newNodeProcess(name string) *nodeProcess {
 	node.metadata = &metadataClient{world: world, process: node.process}
 	// As in a real process, the clients outlive the request to stop.
 	clientContext, closeClients := node.withCancel(context.Background())
-	node.meta = metaclient.New(clientContext, node.process, node.metadata, &metaTransport{client: node})
+	node.meta = metaclient.New(clientContext, node.process, node.metadata, &metaTransport{client: node, timestampClient: timestampClient{node: node, context: clientContext}})
 	node.transport = &kvTransport{Transport: kvclient.NewNetworkTransport(node.meta), client: node, connections: map[*listener]*kvConnection{}}
 	node.kv = kvclient.NewWithMeta(node.process, node.transport, node.meta)
 	node.closeClients = closeClients

@@ -75,6 +75,13 @@ var scenarios = map[string]scenario{
 		adjust:    useIndexCycles,
 		getCounts: func(total Statistics) []int { return []int{total.RetainedWriterCount, total.ReplacementCount} },
 	},
+	"timestamps": {
+		faults: Faults{FaultInterval: 600 * time.Millisecond, IssuerWeight: 1, DuplicateProbability: 0.03, LongDelayProbability: 0.01, PreemptionProbability: 0.05},
+		adjust: func(config *Config) {
+			config.SessionCount, config.FaultDuration = 1, 6*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.ExtraTimestampCount, total.RestartCount} },
+	},
 	"imports": {
 		faults: Faults{
 			ChurnInterval: 100 * time.Millisecond, FaultInterval: 2 * time.Second, WorkerWeight: 3, StoreWeight: 2, MetaWeight: 1,

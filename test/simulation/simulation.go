@@ -56,14 +56,15 @@ type world struct {
 	logger *slog.Logger
 
 	// etcd and client, which runs the operator and the final checks, never fail.
-	etcd                               *process
-	metadata                           *metakvtest.Memory
-	client                             *nodeProcess
-	machines, metas, workers, gateways []*machine
-	stores                             []*storeMachine
-	metaLeader                         *nodeProcess
-	listeners                          map[string]*listener
-	blockedLinks                       map[link]int
+	etcd                                          *process
+	metadata                                      *metakvtest.Memory
+	client                                        *nodeProcess
+	machines, metas, nonVoters, workers, gateways []*machine
+	stores                                        []*storeMachine
+	metaLeader                                    *nodeProcess
+	listeners                                     map[string]*listener
+	blockedLinks                                  map[link]int
+	timestamps                                    timestampRecord
 	// orphanGateways and forceTimes are indexed by start timestamp.
 	forceTimes map[uint64]time.Duration
 	// redoneEntries holds those for which a redo has been sent.
@@ -237,6 +238,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	}
 	world.gateways = world.addMachines("gateway", gatewayCount, world.runGateway)
 	world.startFaults()
+	if world.config.IssuerWeight > 0 {
+		world.addMachines("timestamps", timestampClientCount, world.runTimestampClient)
+	}
 	for buildIndex := range world.config.BuildCount {
 		world.startClient(func(ctx context.Context) { world.buildIndexes(ctx, buildIndex) })
 	}

@@ -54,8 +54,13 @@ func (anchor Anchor) getTimestamp() uint64 {
 
 // GetOffset returns what remains of Offset at wallTime.
 func (anchor Anchor) GetOffset(wallTime time.Time) time.Duration {
-	correction := max(wallTime.Sub(anchor.getWallTime()), 0) / SlewDivisor
-	return anchor.Offset - min(max(anchor.Offset, -correction), correction)
+	return SlewOffset(anchor.Offset, wallTime.Sub(anchor.getWallTime()))
+}
+
+// SlewOffset returns what remains of the physical time's offset from the wall time after elapsed.
+func SlewOffset(offset, elapsed time.Duration) time.Duration {
+	correction := max(elapsed, 0) / SlewDivisor
+	return offset - min(max(offset, -correction), correction)
 }
 
 // MakePreciseTimestamp is keys.MakeTimestamp with the fraction of the millisecond in the logical part.

@@ -133,3 +133,6 @@ var ImportedBitBytes = Feature{Name: "--bit-values bytes", MinVersion: 8}
 
 // Binlog is pb.JobKind_JOB_KIND_BINLOG, with the reads of versions and the records of schema changes that it needs.
 var Binlog = Feature{Name: "the binlog", MinVersion: 8}
+
+// TimestampQuorums lets a majority of the meta nodes grant timestamps, instead of their leader.
+var TimestampQuorums = Feature{Name: "timestamps without a leader", MinVersion: 8}

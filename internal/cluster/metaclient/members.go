@@ -1,6 +1,7 @@
 package metaclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -14,6 +15,7 @@ import (
 	"google.golang.org/grpc/status"
 
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
 	"rangefill/internal/rpc/pb"
@@ -129,10 +131,47 @@ func (client *Client) checkRemovalKeepsQuorum(ctx context.Context, memberID uint
 	return err
 }
 
+// waitForIssuers returns once the last change of the voters has reached the issuers of timestamps. Replacing
+// their generation needs half of its members, which two quick changes could otherwise remove.
+func (client *Client) waitForIssuers(ctx context.Context) error {
+	for backoff := (concurrency.Backoff{Limit: 100 * time.Millisecond}); ; {
+		members, err := client.ListMembers(ctx)
+		if err != nil {
+			return err
+		}
+		entry, err := client.KV.Get(ctx, metakv.TimestampGenerationsKey)
+		record := &pb.TimestampGenerations{}
+		if err := cmp.Or(err, record.UnmarshalVT(entry.Value)); err != nil || !entry.Exists() {
+			return err
+		}
+		var voterAddresses []string
+		for _, member := range members {
+			if !member.IsLearner {
+				voterAddresses = append(voterAddresses, member.Address)
+			}
+		}
+		if len(record.Generations) == 1 && slices.Equal(record.Generations[0].Addresses, SelectIssuerAddresses(voterAddresses)) {
+			return nil
+		}
+		if err := backoff.Wait(ctx, client.Runtime); err != nil {
+			return err
+		}
+	}
+}
+
+// SelectIssuerAddresses returns the addresses of a pb.TimestampGeneration. It leaves the last slot unused, so
+// that a timestamp can be raised without reaching a later one.
+func SelectIssuerAddresses(voterAddresses []string) []string {
+	return slices.Sorted(slices.Values(voterAddresses))[:min(len(voterAddresses), keys.TimestampStride-1)]
+}
+
 // RemoveMember removes a meta node from etcd's membership, unless the rest would have no quorum.
 func (client *Client) RemoveMember(ctx context.Context, memberID uint64) error {
 	if err := client.checkRemovalKeepsQuorum(ctx, memberID); err != nil {
 		return fmt.Errorf("remove etcd member %x: %w", memberID, err)
+	}
+	if err := client.waitForIssuers(ctx); err != nil {
+		return fmt.Errorf("remove etcd member %x: wait until the timestamps depend only on the current meta nodes: %w", memberID, err)
 	}
 	err := client.members.Call(ctx, 2*attemptTimeout, func(ctx context.Context, connection *grpc.ClientConn) error {
 		_, err := etcdserverpb.NewClusterClient(connection).MemberRemove(ctx, &etcdserverpb.MemberRemoveRequest{ID: memberID})

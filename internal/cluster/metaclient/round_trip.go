@@ -24,7 +24,7 @@ func (filter *roundTripFilter) getMinimum() time.Duration {
 	return min(filter.currentMinimum, filter.previousMinimum)
 }
 
-// GetRecentRoundTrip returns the shortest time in which the meta leader has recently answered a request for timestamps, or 0.
+// GetRecentRoundTrip returns the shortest time in which a majority of the meta nodes has recently answered a request for timestamps, or 0.
 // It requires a client from Connect.
 func (client *Client) GetRecentRoundTrip() time.Duration {
 	client.timestamps.mutex.Lock()

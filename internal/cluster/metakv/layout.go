@@ -40,6 +40,8 @@ const (
 	ForcedCommitPrefix = "gc/forced-commits/"
 	// NewestMemberKey holds the address of the meta node that became ready last.
 	NewestMemberKey = "meta/newest-member"
+	// TimestampGenerationsKey holds a pb.TimestampGenerations.
+	TimestampGenerationsKey = "meta/issuer-generations"
 	// LostRecordsKey exists from a recovery of meta that has lost or damaged a key's value until an operator accepts that.
 	LostRecordsKey = "meta/lost-records"
 	// JobQueuePrefix holds the keys that every worker watches.

@@ -9,6 +9,9 @@ const logicalBits = 18
 // MaxCounter masks the counter of a timestamp.
 const MaxCounter = 1<<logicalBits - 1
 
+// TimestampStride separates the timestamps of one meta node. The remainder identifies the node, and is never TimestampStride - 1.
+const TimestampStride = 8
+
 // MakeTimestamp returns the first timestamp of a millisecond.
 func MakeTimestamp(wallTime time.Time) uint64 {
 	return uint64(wallTime.UnixMilli()) << logicalBits

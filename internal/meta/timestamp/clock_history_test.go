@@ -61,7 +61,7 @@ func TestHistorySeparatesTimestampsAtEveryWallTime(t *testing.T) {
 				stopOracle()
 				time.Sleep(downtime)
 				ctx, cancel := context.WithCancel(t.Context())
-				started, err := Start(ctx, Config{Runtime: runtime, Store: store})
+				started, err := Start(ctx, makeLeaderConfig(runtime, store))
 				require.NoError(t, err)
 				oracle, stopOracle = started, cancel
 				go func() { _ = started.Run(ctx) }()
@@ -69,7 +69,7 @@ func TestHistorySeparatesTimestampsAtEveryWallTime(t *testing.T) {
 			var grants []grant
 			grantTimestampsFor := func(duration time.Duration) {
 				for end := time.Now().Add(duration); time.Now().Before(end); time.Sleep(time.Duration(1+random.IntN(40_000)) * time.Microsecond) {
-					if timestamp, err := oracle.GrantTentatively(1); err == nil {
+					if timestamp, err := oracle.allocateTimestamps(1); err == nil {
 						grants = append(grants, grant{runtime.Now(), timestamp})
 					}
 				}
@@ -82,7 +82,7 @@ func TestHistorySeparatesTimestampsAtEveryWallTime(t *testing.T) {
 					runtime.offset.Add(int64(random.IntN(3000)) * int64(time.Millisecond))
 					grantTimestampsFor(time.Second)
 				case kind == 1:
-					oracle.SkipPast(oracle.GetHighWaterMark())
+					require.NoError(t, oracle.SkipPast(t.Context(), oracle.GetHighWaterMark(), 0, nil))
 					time.Sleep(time.Second)
 				case kind == 2 && hasSlowWrites:
 					store.delay.Store(int64(random.IntN(3000)) * int64(time.Millisecond))
@@ -155,13 +155,13 @@ func TestReadJustAfterClockStepSeparatesCommits(t *testing.T) {
 	for _, step := range []time.Duration{-time.Hour, -3 * time.Second, -20 * time.Millisecond, 20 * time.Millisecond, 3 * time.Second} {
 		synctest.Test(t, func(t *testing.T) {
 			store, runtime := &slowStore{Store: metakvtest.NewMemory(concurrency.System)}, &steppedRuntime{Runtime: concurrency.System}
-			oracle, err := Start(t.Context(), Config{Runtime: runtime, Store: store})
+			oracle, err := Start(t.Context(), makeLeaderConfig(runtime, store))
 			require.NoError(t, err)
 			go func() { _ = oracle.Run(t.Context()) }()
 			waitForGrant := func() uint64 {
 				for {
 					time.Sleep(2 * time.Millisecond)
-					if timestamp, err := oracle.GrantTentatively(1); err == nil {
+					if timestamp, err := oracle.allocateTimestamps(1); err == nil {
 						return timestamp
 					}
 				}
@@ -197,7 +197,7 @@ func TestRestoredHistorySeparatesForgottenTimestamps(t *testing.T) {
 				stopOracle()
 				time.Sleep(time.Duration(random.IntN(1000)) * time.Millisecond)
 				ctx, cancel := context.WithCancel(t.Context())
-				started, err := Start(ctx, Config{Runtime: runtime, Store: store})
+				started, err := Start(ctx, makeLeaderConfig(runtime, store))
 				require.NoError(t, err)
 				oracle, stopOracle = started, cancel
 				go func() { _ = started.Run(ctx) }()
@@ -211,11 +211,11 @@ func TestRestoredHistorySeparatesForgottenTimestamps(t *testing.T) {
 			addSamples := func(count int) {
 				for range count {
 					time.Sleep(50 * time.Millisecond)
-					earlier, earlierErr := oracle.GrantTentatively(1)
+					earlier, earlierErr := oracle.allocateTimestamps(1)
 					time.Sleep(3 * time.Millisecond)
 					wallTime := runtime.Now().Truncate(time.Millisecond)
 					time.Sleep(3 * time.Millisecond)
-					if later, laterErr := oracle.GrantTentatively(1); earlierErr == nil && laterErr == nil {
+					if later, laterErr := oracle.allocateTimestamps(1); earlierErr == nil && laterErr == nil {
 						samples = append(samples, sample{wallTime, earlier, later})
 					}
 				}
@@ -252,8 +252,7 @@ func TestRestoredHistorySeparatesForgottenTimestamps(t *testing.T) {
 			acceptanceTime := runtime.Now()
 			// The second acceptance is that of a store that returns later.
 			for range 1 + seed%2 {
-				oracle.SkipPast(highWaterMark)
-				oracle.RestoreAnchors(highWaterMark, anchors)
+				require.NoError(t, oracle.SkipPast(t.Context(), highWaterMark, highWaterMark, anchors))
 				addSamples(40)
 			}
 			stopOracle()
@@ -287,7 +286,7 @@ func TestTimesOfEarlierReleaseAreRejected(t *testing.T) {
 			}
 			var samples []sample
 			for index := range 8 {
-				config, isReleased := Config{Runtime: runtime, Store: store}, index < 7 && (index > 1 || seed%2 == 0)
+				config, isReleased := makeLeaderConfig(runtime, store), index < 7 && (index > 1 || seed%2 == 0)
 				if isReleased {
 					config.Store = releasedStore{store}
 				}
@@ -300,11 +299,11 @@ func TestTimesOfEarlierReleaseAreRejected(t *testing.T) {
 						runtime.offset.Add(int64(random.IntN(5000)) * int64(time.Millisecond))
 					}
 					time.Sleep(50 * time.Millisecond)
-					earlier, earlierErr := oracle.GrantTentatively(1)
+					earlier, earlierErr := oracle.allocateTimestamps(1)
 					time.Sleep(25 * time.Millisecond)
 					wallTime := runtime.Now()
 					time.Sleep(25 * time.Millisecond)
-					if later, laterErr := oracle.GrantTentatively(1); earlierErr == nil && laterErr == nil {
+					if later, laterErr := oracle.allocateTimestamps(1); earlierErr == nil && laterErr == nil {
 						samples = append(samples, sample{wallTime, earlier, later, isReleased})
 					}
 				}

@@ -22,31 +22,26 @@ type skewedRuntime struct {
 
 func (runtime *skewedRuntime) Now() time.Time { return time.Now().Add(runtime.offset) }
 
-func startOracle(t *testing.T, store metakv.Store, clockOffset time.Duration) (*Oracle, *skewedRuntime) {
-	runtime := &skewedRuntime{Runtime: concurrency.System, offset: clockOffset}
-	oracle, err := Start(t.Context(), Config{
-		Runtime: runtime, Store: store, ConfirmLeadership: func(finish func(bool)) { finish(false) },
+// makeLeaderConfig describes an oracle that grants by itself.
+func makeLeaderConfig(runtime concurrency.Runtime, store metakv.Store) Config {
+	return Config{
+		Runtime: runtime, Store: store, ListVoterAddresses: func() []string { return nil }, AreIssuersEnabled: func() bool { return false },
 		ReadAsLeader: func(ctx context.Context, key string) ([]byte, error) {
 			entry, err := store.Get(ctx, key)
 			return entry.Value, err
 		},
-	})
+	}
+}
+
+func startOracle(t *testing.T, store metakv.Store, clockOffset time.Duration) (*Oracle, *skewedRuntime) {
+	runtime := &skewedRuntime{Runtime: concurrency.System, offset: clockOffset}
+	oracle, err := Start(t.Context(), makeLeaderConfig(runtime, store))
 	require.NoError(t, err)
 	return oracle, runtime
 }
 
-func tryGrant(t *testing.T, oracle *Oracle, count uint32) (firstTimestamp uint64, err error) {
-	finished := make(chan struct{})
-	oracle.Grant(t.Context(), count, func(granted uint64, cause error) {
-		firstTimestamp, err = granted, cause
-		close(finished)
-	})
-	<-finished
-	return firstTimestamp, err
-}
-
 func grantTimestamps(t *testing.T, oracle *Oracle, count uint32) uint64 {
-	timestamp, err := tryGrant(t, oracle, count)
+	timestamp, err := oracle.Grant(t.Context(), count)
 	require.NoError(t, err)
 	return timestamp
 }
@@ -57,7 +52,7 @@ func TestSuccessorWithSlowClockFencesAndExceedsPredecessor(t *testing.T) {
 	last := grantTimestamps(t, predecessor, 100) + 99
 	successor, _ := startOracle(t, store, -time.Hour)
 	require.Greater(t, grantTimestamps(t, successor, 1), last)
-	_, err := tryGrant(t, predecessor, 1)
+	_, err := predecessor.Grant(t.Context(), 1)
 	require.ErrorIs(t, err, metakv.ErrFenced)
 	require.ErrorIs(t, predecessor.Run(t.Context()), metakv.ErrFenced)
 }
@@ -84,7 +79,7 @@ func TestGrantsStayBelowThePersistedMark(t *testing.T) {
 		const count = 1 << 20
 		last := grantTimestamps(t, oracle, 1)
 		for {
-			first, err := tryGrant(t, oracle, count)
+			first, err := oracle.Grant(t.Context(), count)
 			if err != nil {
 				break
 			}

@@ -162,226 +162,6 @@ func (x *MetaAddresses) GetAddresses() []string {
 	return nil
 }
 
-// TimestampRequest is a frame of the protocol rangefill.Timestamp.
-type TimestampRequest struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	Count     uint32                 `protobuf:"varint,1,opt,name=count,proto3" json:"count,omitempty"`
-	RequestId uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// If not 0, the client sends this request also as a leader probe to the follower that had this token.
-	FollowerToken uint64 `protobuf:"fixed64,3,opt,name=follower_token,json=followerToken,proto3" json:"follower_token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *TimestampRequest) Reset() {
-	*x = TimestampRequest{}
-	mi := &file_meta_proto_msgTypes[2]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimestampRequest) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimestampRequest) ProtoMessage() {}
-
-func (x *TimestampRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[2]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimestampRequest.ProtoReflect.Descriptor instead.
-func (*TimestampRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{2}
-}
-
-func (x *TimestampRequest) GetCount() uint32 {
-	if x != nil {
-		return x.Count
-	}
-	return 0
-}
-
-func (x *TimestampRequest) GetRequestId() uint64 {
-	if x != nil {
-		return x.RequestId
-	}
-	return 0
-}
-
-func (x *TimestampRequest) GetFollowerToken() uint64 {
-	if x != nil {
-		return x.FollowerToken
-	}
-	return 0
-}
-
-// TimestampResponse grants [first_timestamp, first_timestamp + count), unless it has an error.
-type TimestampResponse struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	FirstTimestamp uint64                 `protobuf:"varint,1,opt,name=first_timestamp,json=firstTimestamp,proto3" json:"first_timestamp,omitempty"`
-	RequestId      uint64                 `protobuf:"varint,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// A follower's error names the leader.
-	Error string `protobuf:"bytes,3,opt,name=error,proto3" json:"error,omitempty"`
-	// The grant is valid only if the client's probe returns the request's follower_token.
-	IsTentative bool `protobuf:"varint,4,opt,name=is_tentative,json=isTentative,proto3" json:"is_tentative,omitempty"`
-	// Unless is_tentative is set: a follower that the client may probe with its next requests.
-	FollowerToken   uint64 `protobuf:"fixed64,5,opt,name=follower_token,json=followerToken,proto3" json:"follower_token,omitempty"`
-	FollowerAddress string `protobuf:"bytes,6,opt,name=follower_address,json=followerAddress,proto3" json:"follower_address,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
-}
-
-func (x *TimestampResponse) Reset() {
-	*x = TimestampResponse{}
-	mi := &file_meta_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *TimestampResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*TimestampResponse) ProtoMessage() {}
-
-func (x *TimestampResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use TimestampResponse.ProtoReflect.Descriptor instead.
-func (*TimestampResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{3}
-}
-
-func (x *TimestampResponse) GetFirstTimestamp() uint64 {
-	if x != nil {
-		return x.FirstTimestamp
-	}
-	return 0
-}
-
-func (x *TimestampResponse) GetRequestId() uint64 {
-	if x != nil {
-		return x.RequestId
-	}
-	return 0
-}
-
-func (x *TimestampResponse) GetError() string {
-	if x != nil {
-		return x.Error
-	}
-	return ""
-}
-
-func (x *TimestampResponse) GetIsTentative() bool {
-	if x != nil {
-		return x.IsTentative
-	}
-	return false
-}
-
-func (x *TimestampResponse) GetFollowerToken() uint64 {
-	if x != nil {
-		return x.FollowerToken
-	}
-	return 0
-}
-
-func (x *TimestampResponse) GetFollowerAddress() string {
-	if x != nil {
-		return x.FollowerAddress
-	}
-	return ""
-}
-
-// LeaderProbeResponse answers each TimestampRequest of the protocol rangefill.LeaderProbe, in order. The ids are etcd's.
-type LeaderProbeResponse struct {
-	state     protoimpl.MessageState `protogen:"open.v1"`
-	MemberId  uint64                 `protobuf:"varint,1,opt,name=member_id,json=memberId,proto3" json:"member_id,omitempty"`
-	LeaderId  uint64                 `protobuf:"varint,2,opt,name=leader_id,json=leaderId,proto3" json:"leader_id,omitempty"`
-	RequestId uint64                 `protobuf:"varint,3,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
-	// Differs between processes, and changes with the member's leader. 0 = unknown.
-	Token         uint64 `protobuf:"fixed64,4,opt,name=token,proto3" json:"token,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *LeaderProbeResponse) Reset() {
-	*x = LeaderProbeResponse{}
-	mi := &file_meta_proto_msgTypes[4]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *LeaderProbeResponse) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*LeaderProbeResponse) ProtoMessage() {}
-
-func (x *LeaderProbeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[4]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use LeaderProbeResponse.ProtoReflect.Descriptor instead.
-func (*LeaderProbeResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{4}
-}
-
-func (x *LeaderProbeResponse) GetMemberId() uint64 {
-	if x != nil {
-		return x.MemberId
-	}
-	return 0
-}
-
-func (x *LeaderProbeResponse) GetLeaderId() uint64 {
-	if x != nil {
-		return x.LeaderId
-	}
-	return 0
-}
-
-func (x *LeaderProbeResponse) GetRequestId() uint64 {
-	if x != nil {
-		return x.RequestId
-	}
-	return 0
-}
-
-func (x *LeaderProbeResponse) GetToken() uint64 {
-	if x != nil {
-		return x.Token
-	}
-	return 0
-}
-
 type RegisterStoreRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 for an empty disk.
@@ -420,7 +200,7 @@ type RegisterStoreRequest struct {
 
 func (x *RegisterStoreRequest) Reset() {
 	*x = RegisterStoreRequest{}
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[2]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -432,7 +212,7 @@ func (x *RegisterStoreRequest) String() string {
 func (*RegisterStoreRequest) ProtoMessage() {}
 
 func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[5]
+	mi := &file_meta_proto_msgTypes[2]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -445,7 +225,7 @@ func (x *RegisterStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreRequest.ProtoReflect.Descriptor instead.
 func (*RegisterStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{5}
+	return file_meta_proto_rawDescGZIP(), []int{2}
 }
 
 func (x *RegisterStoreRequest) GetStoreId() uint64 {
@@ -587,7 +367,7 @@ type Takeovers struct {
 
 func (x *Takeovers) Reset() {
 	*x = Takeovers{}
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -599,7 +379,7 @@ func (x *Takeovers) String() string {
 func (*Takeovers) ProtoMessage() {}
 
 func (x *Takeovers) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[6]
+	mi := &file_meta_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -612,7 +392,7 @@ func (x *Takeovers) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Takeovers.ProtoReflect.Descriptor instead.
 func (*Takeovers) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{6}
+	return file_meta_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Takeovers) GetProcessIds() []uint64 {
@@ -650,7 +430,7 @@ type PersistPositionRequest struct {
 
 func (x *PersistPositionRequest) Reset() {
 	*x = PersistPositionRequest{}
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -662,7 +442,7 @@ func (x *PersistPositionRequest) String() string {
 func (*PersistPositionRequest) ProtoMessage() {}
 
 func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[7]
+	mi := &file_meta_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -675,7 +455,7 @@ func (x *PersistPositionRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistPositionRequest.ProtoReflect.Descriptor instead.
 func (*PersistPositionRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{7}
+	return file_meta_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *PersistPositionRequest) GetRevision() int64 {
@@ -709,7 +489,7 @@ type PersistPositionResponse struct {
 
 func (x *PersistPositionResponse) Reset() {
 	*x = PersistPositionResponse{}
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -721,7 +501,7 @@ func (x *PersistPositionResponse) String() string {
 func (*PersistPositionResponse) ProtoMessage() {}
 
 func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[8]
+	mi := &file_meta_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -734,7 +514,7 @@ func (x *PersistPositionResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PersistPositionResponse.ProtoReflect.Descriptor instead.
 func (*PersistPositionResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{8}
+	return file_meta_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *PersistPositionResponse) GetRevision() int64 {
@@ -758,7 +538,7 @@ type AcceptOldDiskResponse struct {
 
 func (x *AcceptOldDiskResponse) Reset() {
 	*x = AcceptOldDiskResponse{}
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -770,7 +550,7 @@ func (x *AcceptOldDiskResponse) String() string {
 func (*AcceptOldDiskResponse) ProtoMessage() {}
 
 func (x *AcceptOldDiskResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[9]
+	mi := &file_meta_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -783,7 +563,7 @@ func (x *AcceptOldDiskResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldDiskResponse.ProtoReflect.Descriptor instead.
 func (*AcceptOldDiskResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{9}
+	return file_meta_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *AcceptOldDiskResponse) GetRewrittenTables() []string {
@@ -819,7 +599,7 @@ type AcceptOldMetaRequest struct {
 
 func (x *AcceptOldMetaRequest) Reset() {
 	*x = AcceptOldMetaRequest{}
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -831,7 +611,7 @@ func (x *AcceptOldMetaRequest) String() string {
 func (*AcceptOldMetaRequest) ProtoMessage() {}
 
 func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[10]
+	mi := &file_meta_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -844,7 +624,7 @@ func (x *AcceptOldMetaRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaRequest.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{10}
+	return file_meta_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *AcceptOldMetaRequest) GetIsCheckOnly() bool {
@@ -891,7 +671,7 @@ type AcceptOldMetaResponse struct {
 
 func (x *AcceptOldMetaResponse) Reset() {
 	*x = AcceptOldMetaResponse{}
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -903,7 +683,7 @@ func (x *AcceptOldMetaResponse) String() string {
 func (*AcceptOldMetaResponse) ProtoMessage() {}
 
 func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[11]
+	mi := &file_meta_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -916,7 +696,7 @@ func (x *AcceptOldMetaResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use AcceptOldMetaResponse.ProtoReflect.Descriptor instead.
 func (*AcceptOldMetaResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{11}
+	return file_meta_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *AcceptOldMetaResponse) GetUnlistedKeyspaceIds() []uint32 {
@@ -1009,7 +789,7 @@ type ReplacedTables struct {
 
 func (x *ReplacedTables) Reset() {
 	*x = ReplacedTables{}
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1021,7 +801,7 @@ func (x *ReplacedTables) String() string {
 func (*ReplacedTables) ProtoMessage() {}
 
 func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[12]
+	mi := &file_meta_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1034,7 +814,7 @@ func (x *ReplacedTables) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTables.ProtoReflect.Descriptor instead.
 func (*ReplacedTables) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{12}
+	return file_meta_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *ReplacedTables) GetTimestamp() uint64 {
@@ -1073,7 +853,7 @@ type ReplacedTable struct {
 
 func (x *ReplacedTable) Reset() {
 	*x = ReplacedTable{}
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1085,7 +865,7 @@ func (x *ReplacedTable) String() string {
 func (*ReplacedTable) ProtoMessage() {}
 
 func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[13]
+	mi := &file_meta_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1098,7 +878,7 @@ func (x *ReplacedTable) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedTable.ProtoReflect.Descriptor instead.
 func (*ReplacedTable) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{13}
+	return file_meta_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ReplacedTable) GetTableId() uint64 {
@@ -1176,7 +956,7 @@ type ReplacedIndex struct {
 
 func (x *ReplacedIndex) Reset() {
 	*x = ReplacedIndex{}
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1188,7 +968,7 @@ func (x *ReplacedIndex) String() string {
 func (*ReplacedIndex) ProtoMessage() {}
 
 func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[14]
+	mi := &file_meta_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1201,7 +981,7 @@ func (x *ReplacedIndex) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReplacedIndex.ProtoReflect.Descriptor instead.
 func (*ReplacedIndex) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{14}
+	return file_meta_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ReplacedIndex) GetDefinitionHash() uint64 {
@@ -1235,7 +1015,7 @@ type DeleteOrphanedKeyspacesRequest struct {
 
 func (x *DeleteOrphanedKeyspacesRequest) Reset() {
 	*x = DeleteOrphanedKeyspacesRequest{}
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1247,7 +1027,7 @@ func (x *DeleteOrphanedKeyspacesRequest) String() string {
 func (*DeleteOrphanedKeyspacesRequest) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[15]
+	mi := &file_meta_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1260,7 +1040,7 @@ func (x *DeleteOrphanedKeyspacesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesRequest.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{15}
+	return file_meta_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DeleteOrphanedKeyspacesRequest) GetIsDataLossAccepted() bool {
@@ -1279,7 +1059,7 @@ type DeleteOrphanedKeyspacesResponse struct {
 
 func (x *DeleteOrphanedKeyspacesResponse) Reset() {
 	*x = DeleteOrphanedKeyspacesResponse{}
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1291,7 +1071,7 @@ func (x *DeleteOrphanedKeyspacesResponse) String() string {
 func (*DeleteOrphanedKeyspacesResponse) ProtoMessage() {}
 
 func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[16]
+	mi := &file_meta_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1304,7 +1084,7 @@ func (x *DeleteOrphanedKeyspacesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DeleteOrphanedKeyspacesResponse.ProtoReflect.Descriptor instead.
 func (*DeleteOrphanedKeyspacesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{16}
+	return file_meta_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DeleteOrphanedKeyspacesResponse) GetKeyspaceIds() []uint32 {
@@ -1343,7 +1123,7 @@ type RegisterStoreResponse struct {
 
 func (x *RegisterStoreResponse) Reset() {
 	*x = RegisterStoreResponse{}
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1355,7 +1135,7 @@ func (x *RegisterStoreResponse) String() string {
 func (*RegisterStoreResponse) ProtoMessage() {}
 
 func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[17]
+	mi := &file_meta_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1368,7 +1148,7 @@ func (x *RegisterStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RegisterStoreResponse.ProtoReflect.Descriptor instead.
 func (*RegisterStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{17}
+	return file_meta_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *RegisterStoreResponse) GetStoreId() uint64 {
@@ -1468,7 +1248,7 @@ type RangeReport struct {
 
 func (x *RangeReport) Reset() {
 	*x = RangeReport{}
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1480,7 +1260,7 @@ func (x *RangeReport) String() string {
 func (*RangeReport) ProtoMessage() {}
 
 func (x *RangeReport) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[18]
+	mi := &file_meta_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1493,7 +1273,7 @@ func (x *RangeReport) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeReport.ProtoReflect.Descriptor instead.
 func (*RangeReport) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{18}
+	return file_meta_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *RangeReport) GetRoute() *RangeRoute {
@@ -1567,7 +1347,7 @@ type StoreStatistics struct {
 
 func (x *StoreStatistics) Reset() {
 	*x = StoreStatistics{}
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1579,7 +1359,7 @@ func (x *StoreStatistics) String() string {
 func (*StoreStatistics) ProtoMessage() {}
 
 func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[19]
+	mi := &file_meta_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1592,7 +1372,7 @@ func (x *StoreStatistics) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatistics.ProtoReflect.Descriptor instead.
 func (*StoreStatistics) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{19}
+	return file_meta_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *StoreStatistics) GetCapacityBytes() uint64 {
@@ -1759,7 +1539,7 @@ type LaggingVoter struct {
 
 func (x *LaggingVoter) Reset() {
 	*x = LaggingVoter{}
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1771,7 +1551,7 @@ func (x *LaggingVoter) String() string {
 func (*LaggingVoter) ProtoMessage() {}
 
 func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[20]
+	mi := &file_meta_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1784,7 +1564,7 @@ func (x *LaggingVoter) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LaggingVoter.ProtoReflect.Descriptor instead.
 func (*LaggingVoter) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{20}
+	return file_meta_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *LaggingVoter) GetRangeId() uint64 {
@@ -1816,7 +1596,7 @@ type RangeLoad struct {
 
 func (x *RangeLoad) Reset() {
 	*x = RangeLoad{}
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1828,7 +1608,7 @@ func (x *RangeLoad) String() string {
 func (*RangeLoad) ProtoMessage() {}
 
 func (x *RangeLoad) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[21]
+	mi := &file_meta_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1841,7 +1621,7 @@ func (x *RangeLoad) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeLoad.ProtoReflect.Descriptor instead.
 func (*RangeLoad) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{21}
+	return file_meta_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *RangeLoad) GetRangeId() uint64 {
@@ -1910,7 +1690,7 @@ type HeartbeatRequest struct {
 
 func (x *HeartbeatRequest) Reset() {
 	*x = HeartbeatRequest{}
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1922,7 +1702,7 @@ func (x *HeartbeatRequest) String() string {
 func (*HeartbeatRequest) ProtoMessage() {}
 
 func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[22]
+	mi := &file_meta_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1935,7 +1715,7 @@ func (x *HeartbeatRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatRequest.ProtoReflect.Descriptor instead.
 func (*HeartbeatRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{22}
+	return file_meta_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *HeartbeatRequest) GetStoreId() uint64 {
@@ -2068,7 +1848,7 @@ type HeartbeatResponse struct {
 
 func (x *HeartbeatResponse) Reset() {
 	*x = HeartbeatResponse{}
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2080,7 +1860,7 @@ func (x *HeartbeatResponse) String() string {
 func (*HeartbeatResponse) ProtoMessage() {}
 
 func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[23]
+	mi := &file_meta_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2093,7 +1873,7 @@ func (x *HeartbeatResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use HeartbeatResponse.ProtoReflect.Descriptor instead.
 func (*HeartbeatResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{23}
+	return file_meta_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *HeartbeatResponse) GetIsRetired() bool {
@@ -2206,7 +1986,7 @@ type StoreStatus struct {
 
 func (x *StoreStatus) Reset() {
 	*x = StoreStatus{}
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2218,7 +1998,7 @@ func (x *StoreStatus) String() string {
 func (*StoreStatus) ProtoMessage() {}
 
 func (x *StoreStatus) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[24]
+	mi := &file_meta_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2231,7 +2011,7 @@ func (x *StoreStatus) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreStatus.ProtoReflect.Descriptor instead.
 func (*StoreStatus) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{24}
+	return file_meta_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StoreStatus) GetStore() *StoreAddress {
@@ -2270,7 +2050,7 @@ type RangeProblem struct {
 
 func (x *RangeProblem) Reset() {
 	*x = RangeProblem{}
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2282,7 +2062,7 @@ func (x *RangeProblem) String() string {
 func (*RangeProblem) ProtoMessage() {}
 
 func (x *RangeProblem) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[25]
+	mi := &file_meta_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2295,7 +2075,7 @@ func (x *RangeProblem) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeProblem.ProtoReflect.Descriptor instead.
 func (*RangeProblem) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{25}
+	return file_meta_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RangeProblem) GetIsUnavailable() bool {
@@ -2347,7 +2127,7 @@ type RangeHealth struct {
 
 func (x *RangeHealth) Reset() {
 	*x = RangeHealth{}
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2359,7 +2139,7 @@ func (x *RangeHealth) String() string {
 func (*RangeHealth) ProtoMessage() {}
 
 func (x *RangeHealth) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[26]
+	mi := &file_meta_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2372,7 +2152,7 @@ func (x *RangeHealth) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RangeHealth.ProtoReflect.Descriptor instead.
 func (*RangeHealth) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{26}
+	return file_meta_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *RangeHealth) GetUnavailableRangeCount() uint64 {
@@ -2408,7 +2188,7 @@ type ListStoresRequest struct {
 
 func (x *ListStoresRequest) Reset() {
 	*x = ListStoresRequest{}
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2420,7 +2200,7 @@ func (x *ListStoresRequest) String() string {
 func (*ListStoresRequest) ProtoMessage() {}
 
 func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[27]
+	mi := &file_meta_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2433,7 +2213,7 @@ func (x *ListStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresRequest.ProtoReflect.Descriptor instead.
 func (*ListStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{27}
+	return file_meta_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *ListStoresRequest) GetIsBrief() bool {
@@ -2468,7 +2248,7 @@ type ListStoresResponse struct {
 
 func (x *ListStoresResponse) Reset() {
 	*x = ListStoresResponse{}
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2480,7 +2260,7 @@ func (x *ListStoresResponse) String() string {
 func (*ListStoresResponse) ProtoMessage() {}
 
 func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[28]
+	mi := &file_meta_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2493,7 +2273,7 @@ func (x *ListStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListStoresResponse.ProtoReflect.Descriptor instead.
 func (*ListStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{28}
+	return file_meta_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ListStoresResponse) GetStores() []*StoreStatus {
@@ -2566,7 +2346,7 @@ type LookupRangesRequest struct {
 
 func (x *LookupRangesRequest) Reset() {
 	*x = LookupRangesRequest{}
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2578,7 +2358,7 @@ func (x *LookupRangesRequest) String() string {
 func (*LookupRangesRequest) ProtoMessage() {}
 
 func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[29]
+	mi := &file_meta_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2591,7 +2371,7 @@ func (x *LookupRangesRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesRequest.ProtoReflect.Descriptor instead.
 func (*LookupRangesRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{29}
+	return file_meta_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *LookupRangesRequest) GetSpan() *Span {
@@ -2660,7 +2440,7 @@ type DirectoryPosition struct {
 
 func (x *DirectoryPosition) Reset() {
 	*x = DirectoryPosition{}
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2672,7 +2452,7 @@ func (x *DirectoryPosition) String() string {
 func (*DirectoryPosition) ProtoMessage() {}
 
 func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[30]
+	mi := &file_meta_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2685,7 +2465,7 @@ func (x *DirectoryPosition) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryPosition.ProtoReflect.Descriptor instead.
 func (*DirectoryPosition) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{30}
+	return file_meta_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *DirectoryPosition) GetDirectoryId() uint64 {
@@ -2717,7 +2497,7 @@ type DirectoryChanges struct {
 
 func (x *DirectoryChanges) Reset() {
 	*x = DirectoryChanges{}
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2729,7 +2509,7 @@ func (x *DirectoryChanges) String() string {
 func (*DirectoryChanges) ProtoMessage() {}
 
 func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[31]
+	mi := &file_meta_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2742,7 +2522,7 @@ func (x *DirectoryChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DirectoryChanges.ProtoReflect.Descriptor instead.
 func (*DirectoryChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{31}
+	return file_meta_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *DirectoryChanges) GetPosition() *DirectoryPosition {
@@ -2792,7 +2572,7 @@ type LookupRangesResponse struct {
 
 func (x *LookupRangesResponse) Reset() {
 	*x = LookupRangesResponse{}
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2804,7 +2584,7 @@ func (x *LookupRangesResponse) String() string {
 func (*LookupRangesResponse) ProtoMessage() {}
 
 func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[32]
+	mi := &file_meta_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2817,7 +2597,7 @@ func (x *LookupRangesResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LookupRangesResponse.ProtoReflect.Descriptor instead.
 func (*LookupRangesResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{32}
+	return file_meta_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *LookupRangesResponse) GetRanges() []*RangeReport {
@@ -2855,7 +2635,7 @@ type CreateKeyspaceRequest struct {
 
 func (x *CreateKeyspaceRequest) Reset() {
 	*x = CreateKeyspaceRequest{}
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2867,7 +2647,7 @@ func (x *CreateKeyspaceRequest) String() string {
 func (*CreateKeyspaceRequest) ProtoMessage() {}
 
 func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[33]
+	mi := &file_meta_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2880,7 +2660,7 @@ func (x *CreateKeyspaceRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateKeyspaceRequest.ProtoReflect.Descriptor instead.
 func (*CreateKeyspaceRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{33}
+	return file_meta_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *CreateKeyspaceRequest) GetKeyspaceId() uint32 {
@@ -2917,7 +2697,7 @@ type WatchJobQueueRequest struct {
 
 func (x *WatchJobQueueRequest) Reset() {
 	*x = WatchJobQueueRequest{}
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2929,7 +2709,7 @@ func (x *WatchJobQueueRequest) String() string {
 func (*WatchJobQueueRequest) ProtoMessage() {}
 
 func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[34]
+	mi := &file_meta_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2942,7 +2722,7 @@ func (x *WatchJobQueueRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WatchJobQueueRequest.ProtoReflect.Descriptor instead.
 func (*WatchJobQueueRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{34}
+	return file_meta_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *WatchJobQueueRequest) GetAfterRevision() int64 {
@@ -2978,7 +2758,7 @@ type ChangeBatch struct {
 
 func (x *ChangeBatch) Reset() {
 	*x = ChangeBatch{}
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2990,7 +2770,7 @@ func (x *ChangeBatch) String() string {
 func (*ChangeBatch) ProtoMessage() {}
 
 func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[35]
+	mi := &file_meta_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3003,7 +2783,7 @@ func (x *ChangeBatch) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChangeBatch.ProtoReflect.Descriptor instead.
 func (*ChangeBatch) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{35}
+	return file_meta_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *ChangeBatch) GetRevision() int64 {
@@ -3029,7 +2809,7 @@ type KeyChanges struct {
 
 func (x *KeyChanges) Reset() {
 	*x = KeyChanges{}
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3041,7 +2821,7 @@ func (x *KeyChanges) String() string {
 func (*KeyChanges) ProtoMessage() {}
 
 func (x *KeyChanges) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[36]
+	mi := &file_meta_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3054,7 +2834,7 @@ func (x *KeyChanges) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChanges.ProtoReflect.Descriptor instead.
 func (*KeyChanges) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{36}
+	return file_meta_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *KeyChanges) GetChanges() []*KeyChange {
@@ -3078,7 +2858,7 @@ type KeyChange struct {
 
 func (x *KeyChange) Reset() {
 	*x = KeyChange{}
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3090,7 +2870,7 @@ func (x *KeyChange) String() string {
 func (*KeyChange) ProtoMessage() {}
 
 func (x *KeyChange) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[37]
+	mi := &file_meta_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3103,7 +2883,7 @@ func (x *KeyChange) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use KeyChange.ProtoReflect.Descriptor instead.
 func (*KeyChange) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{37}
+	return file_meta_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *KeyChange) GetKey() []byte {
@@ -3152,7 +2932,7 @@ type PollStoresRequest struct {
 
 func (x *PollStoresRequest) Reset() {
 	*x = PollStoresRequest{}
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3164,7 +2944,7 @@ func (x *PollStoresRequest) String() string {
 func (*PollStoresRequest) ProtoMessage() {}
 
 func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[38]
+	mi := &file_meta_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3177,7 +2957,7 @@ func (x *PollStoresRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresRequest.ProtoReflect.Descriptor instead.
 func (*PollStoresRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{38}
+	return file_meta_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *PollStoresRequest) GetStoreListVersion() uint64 {
@@ -3208,7 +2988,7 @@ type PollStoresResponse struct {
 
 func (x *PollStoresResponse) Reset() {
 	*x = PollStoresResponse{}
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3220,7 +3000,7 @@ func (x *PollStoresResponse) String() string {
 func (*PollStoresResponse) ProtoMessage() {}
 
 func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[39]
+	mi := &file_meta_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3233,7 +3013,7 @@ func (x *PollStoresResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollStoresResponse.ProtoReflect.Descriptor instead.
 func (*PollStoresResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{39}
+	return file_meta_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *PollStoresResponse) GetStoreListVersion() uint64 {
@@ -3274,7 +3054,7 @@ type StoreName struct {
 
 func (x *StoreName) Reset() {
 	*x = StoreName{}
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3286,7 +3066,7 @@ func (x *StoreName) String() string {
 func (*StoreName) ProtoMessage() {}
 
 func (x *StoreName) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[40]
+	mi := &file_meta_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3299,7 +3079,7 @@ func (x *StoreName) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StoreName.ProtoReflect.Descriptor instead.
 func (*StoreName) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{40}
+	return file_meta_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *StoreName) GetName() string {
@@ -3325,7 +3105,7 @@ type RemoveStoreRequest struct {
 
 func (x *RemoveStoreRequest) Reset() {
 	*x = RemoveStoreRequest{}
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3337,7 +3117,7 @@ func (x *RemoveStoreRequest) String() string {
 func (*RemoveStoreRequest) ProtoMessage() {}
 
 func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[41]
+	mi := &file_meta_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3350,7 +3130,7 @@ func (x *RemoveStoreRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreRequest.ProtoReflect.Descriptor instead.
 func (*RemoveStoreRequest) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{41}
+	return file_meta_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveStoreRequest) GetName() string {
@@ -3392,7 +3172,7 @@ type RemoveStoreResponse struct {
 
 func (x *RemoveStoreResponse) Reset() {
 	*x = RemoveStoreResponse{}
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3404,7 +3184,7 @@ func (x *RemoveStoreResponse) String() string {
 func (*RemoveStoreResponse) ProtoMessage() {}
 
 func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_meta_proto_msgTypes[42]
+	mi := &file_meta_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3417,7 +3197,7 @@ func (x *RemoveStoreResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveStoreResponse.ProtoReflect.Descriptor instead.
 func (*RemoveStoreResponse) Descriptor() ([]byte, []int) {
-	return file_meta_proto_rawDescGZIP(), []int{42}
+	return file_meta_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveStoreResponse) GetIsLost() bool {
@@ -3444,26 +3224,7 @@ const file_meta_proto_rawDesc = "" +
 	"\n" +
 	"cluster_id\x18\x01 \x01(\tR\tclusterId\"-\n" +
 	"\rMetaAddresses\x12\x1c\n" +
-	"\taddresses\x18\x01 \x03(\tR\taddresses\"n\n" +
-	"\x10TimestampRequest\x12\x14\n" +
-	"\x05count\x18\x01 \x01(\rR\x05count\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\x12%\n" +
-	"\x0efollower_token\x18\x03 \x01(\x06R\rfollowerToken\"\xe6\x01\n" +
-	"\x11TimestampResponse\x12'\n" +
-	"\x0ffirst_timestamp\x18\x01 \x01(\x04R\x0efirstTimestamp\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x02 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05error\x18\x03 \x01(\tR\x05error\x12!\n" +
-	"\fis_tentative\x18\x04 \x01(\bR\visTentative\x12%\n" +
-	"\x0efollower_token\x18\x05 \x01(\x06R\rfollowerToken\x12)\n" +
-	"\x10follower_address\x18\x06 \x01(\tR\x0ffollowerAddress\"\x84\x01\n" +
-	"\x13LeaderProbeResponse\x12\x1b\n" +
-	"\tmember_id\x18\x01 \x01(\x04R\bmemberId\x12\x1b\n" +
-	"\tleader_id\x18\x02 \x01(\x04R\bleaderId\x12\x1d\n" +
-	"\n" +
-	"request_id\x18\x03 \x01(\x04R\trequestId\x12\x14\n" +
-	"\x05token\x18\x04 \x01(\x06R\x05token\"\xf8\x05\n" +
+	"\taddresses\x18\x01 \x03(\tR\taddresses\"\xf8\x05\n" +
 	"\x14RegisterStoreRequest\x12\x19\n" +
 	"\bstore_id\x18\x01 \x01(\x04R\astoreId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12\x18\n" +
@@ -3778,135 +3539,132 @@ func file_meta_proto_rawDescGZIP() []byte {
 }
 
 var file_meta_proto_enumTypes = make([]protoimpl.EnumInfo, 1)
-var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 45)
+var file_meta_proto_msgTypes = make([]protoimpl.MessageInfo, 42)
 var file_meta_proto_goTypes = []any{
 	(DiskRecency)(0),                        // 0: rangefill.DiskRecency
 	(*ListMetaAddressesRequest)(nil),        // 1: rangefill.ListMetaAddressesRequest
 	(*MetaAddresses)(nil),                   // 2: rangefill.MetaAddresses
-	(*TimestampRequest)(nil),                // 3: rangefill.TimestampRequest
-	(*TimestampResponse)(nil),               // 4: rangefill.TimestampResponse
-	(*LeaderProbeResponse)(nil),             // 5: rangefill.LeaderProbeResponse
-	(*RegisterStoreRequest)(nil),            // 6: rangefill.RegisterStoreRequest
-	(*Takeovers)(nil),                       // 7: rangefill.Takeovers
-	(*PersistPositionRequest)(nil),          // 8: rangefill.PersistPositionRequest
-	(*PersistPositionResponse)(nil),         // 9: rangefill.PersistPositionResponse
-	(*AcceptOldDiskResponse)(nil),           // 10: rangefill.AcceptOldDiskResponse
-	(*AcceptOldMetaRequest)(nil),            // 11: rangefill.AcceptOldMetaRequest
-	(*AcceptOldMetaResponse)(nil),           // 12: rangefill.AcceptOldMetaResponse
-	(*ReplacedTables)(nil),                  // 13: rangefill.ReplacedTables
-	(*ReplacedTable)(nil),                   // 14: rangefill.ReplacedTable
-	(*ReplacedIndex)(nil),                   // 15: rangefill.ReplacedIndex
-	(*DeleteOrphanedKeyspacesRequest)(nil),  // 16: rangefill.DeleteOrphanedKeyspacesRequest
-	(*DeleteOrphanedKeyspacesResponse)(nil), // 17: rangefill.DeleteOrphanedKeyspacesResponse
-	(*RegisterStoreResponse)(nil),           // 18: rangefill.RegisterStoreResponse
-	(*RangeReport)(nil),                     // 19: rangefill.RangeReport
-	(*StoreStatistics)(nil),                 // 20: rangefill.StoreStatistics
-	(*LaggingVoter)(nil),                    // 21: rangefill.LaggingVoter
-	(*RangeLoad)(nil),                       // 22: rangefill.RangeLoad
-	(*HeartbeatRequest)(nil),                // 23: rangefill.HeartbeatRequest
-	(*HeartbeatResponse)(nil),               // 24: rangefill.HeartbeatResponse
-	(*StoreStatus)(nil),                     // 25: rangefill.StoreStatus
-	(*RangeProblem)(nil),                    // 26: rangefill.RangeProblem
-	(*RangeHealth)(nil),                     // 27: rangefill.RangeHealth
-	(*ListStoresRequest)(nil),               // 28: rangefill.ListStoresRequest
-	(*ListStoresResponse)(nil),              // 29: rangefill.ListStoresResponse
-	(*LookupRangesRequest)(nil),             // 30: rangefill.LookupRangesRequest
-	(*DirectoryPosition)(nil),               // 31: rangefill.DirectoryPosition
-	(*DirectoryChanges)(nil),                // 32: rangefill.DirectoryChanges
-	(*LookupRangesResponse)(nil),            // 33: rangefill.LookupRangesResponse
-	(*CreateKeyspaceRequest)(nil),           // 34: rangefill.CreateKeyspaceRequest
-	(*WatchJobQueueRequest)(nil),            // 35: rangefill.WatchJobQueueRequest
-	(*ChangeBatch)(nil),                     // 36: rangefill.ChangeBatch
-	(*KeyChanges)(nil),                      // 37: rangefill.KeyChanges
-	(*KeyChange)(nil),                       // 38: rangefill.KeyChange
-	(*PollStoresRequest)(nil),               // 39: rangefill.PollStoresRequest
-	(*PollStoresResponse)(nil),              // 40: rangefill.PollStoresResponse
-	(*StoreName)(nil),                       // 41: rangefill.StoreName
-	(*RemoveStoreRequest)(nil),              // 42: rangefill.RemoveStoreRequest
-	(*RemoveStoreResponse)(nil),             // 43: rangefill.RemoveStoreResponse
-	nil,                                     // 44: rangefill.ReplacedTable.EndTimestampsEntry
-	nil,                                     // 45: rangefill.RegisterStoreResponse.StartSequencesEntry
-	(*MetaPosition)(nil),                    // 46: rangefill.MetaPosition
-	(KeyEncoding)(0),                        // 47: rangefill.KeyEncoding
-	(*Table)(nil),                           // 48: rangefill.Table
-	(*FenceVersion)(nil),                    // 49: rangefill.FenceVersion
-	(*RangeRoute)(nil),                      // 50: rangefill.RangeRoute
-	(*Span)(nil),                            // 51: rangefill.Span
-	(*KeyspaceSafePoint)(nil),               // 52: rangefill.KeyspaceSafePoint
-	(*StoreAddress)(nil),                    // 53: rangefill.StoreAddress
-	(*Empty)(nil),                           // 54: rangefill.Empty
+	(*RegisterStoreRequest)(nil),            // 3: rangefill.RegisterStoreRequest
+	(*Takeovers)(nil),                       // 4: rangefill.Takeovers
+	(*PersistPositionRequest)(nil),          // 5: rangefill.PersistPositionRequest
+	(*PersistPositionResponse)(nil),         // 6: rangefill.PersistPositionResponse
+	(*AcceptOldDiskResponse)(nil),           // 7: rangefill.AcceptOldDiskResponse
+	(*AcceptOldMetaRequest)(nil),            // 8: rangefill.AcceptOldMetaRequest
+	(*AcceptOldMetaResponse)(nil),           // 9: rangefill.AcceptOldMetaResponse
+	(*ReplacedTables)(nil),                  // 10: rangefill.ReplacedTables
+	(*ReplacedTable)(nil),                   // 11: rangefill.ReplacedTable
+	(*ReplacedIndex)(nil),                   // 12: rangefill.ReplacedIndex
+	(*DeleteOrphanedKeyspacesRequest)(nil),  // 13: rangefill.DeleteOrphanedKeyspacesRequest
+	(*DeleteOrphanedKeyspacesResponse)(nil), // 14: rangefill.DeleteOrphanedKeyspacesResponse
+	(*RegisterStoreResponse)(nil),           // 15: rangefill.RegisterStoreResponse
+	(*RangeReport)(nil),                     // 16: rangefill.RangeReport
+	(*StoreStatistics)(nil),                 // 17: rangefill.StoreStatistics
+	(*LaggingVoter)(nil),                    // 18: rangefill.LaggingVoter
+	(*RangeLoad)(nil),                       // 19: rangefill.RangeLoad
+	(*HeartbeatRequest)(nil),                // 20: rangefill.HeartbeatRequest
+	(*HeartbeatResponse)(nil),               // 21: rangefill.HeartbeatResponse
+	(*StoreStatus)(nil),                     // 22: rangefill.StoreStatus
+	(*RangeProblem)(nil),                    // 23: rangefill.RangeProblem
+	(*RangeHealth)(nil),                     // 24: rangefill.RangeHealth
+	(*ListStoresRequest)(nil),               // 25: rangefill.ListStoresRequest
+	(*ListStoresResponse)(nil),              // 26: rangefill.ListStoresResponse
+	(*LookupRangesRequest)(nil),             // 27: rangefill.LookupRangesRequest
+	(*DirectoryPosition)(nil),               // 28: rangefill.DirectoryPosition
+	(*DirectoryChanges)(nil),                // 29: rangefill.DirectoryChanges
+	(*LookupRangesResponse)(nil),            // 30: rangefill.LookupRangesResponse
+	(*CreateKeyspaceRequest)(nil),           // 31: rangefill.CreateKeyspaceRequest
+	(*WatchJobQueueRequest)(nil),            // 32: rangefill.WatchJobQueueRequest
+	(*ChangeBatch)(nil),                     // 33: rangefill.ChangeBatch
+	(*KeyChanges)(nil),                      // 34: rangefill.KeyChanges
+	(*KeyChange)(nil),                       // 35: rangefill.KeyChange
+	(*PollStoresRequest)(nil),               // 36: rangefill.PollStoresRequest
+	(*PollStoresResponse)(nil),              // 37: rangefill.PollStoresResponse
+	(*StoreName)(nil),                       // 38: rangefill.StoreName
+	(*RemoveStoreRequest)(nil),              // 39: rangefill.RemoveStoreRequest
+	(*RemoveStoreResponse)(nil),             // 40: rangefill.RemoveStoreResponse
+	nil,                                     // 41: rangefill.ReplacedTable.EndTimestampsEntry
+	nil,                                     // 42: rangefill.RegisterStoreResponse.StartSequencesEntry
+	(*MetaPosition)(nil),                    // 43: rangefill.MetaPosition
+	(KeyEncoding)(0),                        // 44: rangefill.KeyEncoding
+	(*Table)(nil),                           // 45: rangefill.Table
+	(*FenceVersion)(nil),                    // 46: rangefill.FenceVersion
+	(*RangeRoute)(nil),                      // 47: rangefill.RangeRoute
+	(*Span)(nil),                            // 48: rangefill.Span
+	(*KeyspaceSafePoint)(nil),               // 49: rangefill.KeyspaceSafePoint
+	(*StoreAddress)(nil),                    // 50: rangefill.StoreAddress
+	(*Empty)(nil),                           // 51: rangefill.Empty
 }
 var file_meta_proto_depIdxs = []int32{
-	46, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
-	13, // 1: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
-	7,  // 2: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
-	14, // 3: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
-	47, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
-	15, // 5: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
-	48, // 6: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
-	44, // 7: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
-	47, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
-	46, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
+	43, // 0: rangefill.RegisterStoreRequest.meta_position:type_name -> rangefill.MetaPosition
+	10, // 1: rangefill.RegisterStoreRequest.replaced_tables:type_name -> rangefill.ReplacedTables
+	4,  // 2: rangefill.RegisterStoreRequest.takeovers:type_name -> rangefill.Takeovers
+	11, // 3: rangefill.ReplacedTables.tables:type_name -> rangefill.ReplacedTable
+	44, // 4: rangefill.ReplacedTable.primary_key_encoding:type_name -> rangefill.KeyEncoding
+	12, // 5: rangefill.ReplacedTable.indexes:type_name -> rangefill.ReplacedIndex
+	45, // 6: rangefill.ReplacedTable.definition:type_name -> rangefill.Table
+	41, // 7: rangefill.ReplacedTable.end_timestamps:type_name -> rangefill.ReplacedTable.EndTimestampsEntry
+	44, // 8: rangefill.ReplacedIndex.encoding:type_name -> rangefill.KeyEncoding
+	43, // 9: rangefill.RegisterStoreResponse.meta_position:type_name -> rangefill.MetaPosition
 	0,  // 10: rangefill.RegisterStoreResponse.disk_recency:type_name -> rangefill.DiskRecency
-	49, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
-	45, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
-	50, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
-	22, // 14: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
-	21, // 15: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
-	51, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
-	20, // 17: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
-	19, // 18: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
-	46, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
-	46, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
-	52, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
-	53, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
-	46, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
-	13, // 24: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
-	53, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
-	20, // 26: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
-	26, // 27: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
-	25, // 28: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
-	27, // 29: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
-	53, // 30: rangefill.ListStoresResponse.addresses:type_name -> rangefill.StoreAddress
-	25, // 31: rangefill.ListStoresResponse.disk_problems:type_name -> rangefill.StoreStatus
-	51, // 32: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
-	31, // 33: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
-	19, // 34: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
-	19, // 35: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
-	38, // 36: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
-	53, // 37: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
-	6,  // 38: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
-	23, // 39: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
-	28, // 40: rangefill.Meta.ListStores:input_type -> rangefill.ListStoresRequest
-	30, // 41: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
-	31, // 42: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
-	34, // 43: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
-	39, // 44: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
-	46, // 45: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
-	8,  // 46: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
-	35, // 47: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
-	42, // 48: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
-	41, // 49: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
-	11, // 50: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
-	16, // 51: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
-	41, // 52: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
-	54, // 53: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
+	46, // 11: rangefill.RegisterStoreResponse.min_fence_versions:type_name -> rangefill.FenceVersion
+	42, // 12: rangefill.RegisterStoreResponse.start_sequences:type_name -> rangefill.RegisterStoreResponse.StartSequencesEntry
+	47, // 13: rangefill.RangeReport.route:type_name -> rangefill.RangeRoute
+	19, // 14: rangefill.StoreStatistics.range_loads:type_name -> rangefill.RangeLoad
+	18, // 15: rangefill.StoreStatistics.lagging_voters:type_name -> rangefill.LaggingVoter
+	48, // 16: rangefill.StoreStatistics.retained_spans:type_name -> rangefill.Span
+	17, // 17: rangefill.HeartbeatRequest.statistics:type_name -> rangefill.StoreStatistics
+	16, // 18: rangefill.HeartbeatRequest.reports:type_name -> rangefill.RangeReport
+	43, // 19: rangefill.HeartbeatRequest.meta_position:type_name -> rangefill.MetaPosition
+	43, // 20: rangefill.HeartbeatRequest.durable_meta_position:type_name -> rangefill.MetaPosition
+	49, // 21: rangefill.HeartbeatResponse.keyspace_safe_points:type_name -> rangefill.KeyspaceSafePoint
+	50, // 22: rangefill.HeartbeatResponse.stores:type_name -> rangefill.StoreAddress
+	43, // 23: rangefill.HeartbeatResponse.meta_position:type_name -> rangefill.MetaPosition
+	10, // 24: rangefill.HeartbeatResponse.replaced_tables:type_name -> rangefill.ReplacedTables
+	50, // 25: rangefill.StoreStatus.store:type_name -> rangefill.StoreAddress
+	17, // 26: rangefill.StoreStatus.statistics:type_name -> rangefill.StoreStatistics
+	23, // 27: rangefill.RangeHealth.problems:type_name -> rangefill.RangeProblem
+	22, // 28: rangefill.ListStoresResponse.stores:type_name -> rangefill.StoreStatus
+	24, // 29: rangefill.ListStoresResponse.health:type_name -> rangefill.RangeHealth
+	50, // 30: rangefill.ListStoresResponse.addresses:type_name -> rangefill.StoreAddress
+	22, // 31: rangefill.ListStoresResponse.disk_problems:type_name -> rangefill.StoreStatus
+	48, // 32: rangefill.LookupRangesRequest.span:type_name -> rangefill.Span
+	28, // 33: rangefill.DirectoryChanges.position:type_name -> rangefill.DirectoryPosition
+	16, // 34: rangefill.DirectoryChanges.reports:type_name -> rangefill.RangeReport
+	16, // 35: rangefill.LookupRangesResponse.ranges:type_name -> rangefill.RangeReport
+	35, // 36: rangefill.KeyChanges.changes:type_name -> rangefill.KeyChange
+	50, // 37: rangefill.PollStoresResponse.stores:type_name -> rangefill.StoreAddress
+	3,  // 38: rangefill.Meta.RegisterStore:input_type -> rangefill.RegisterStoreRequest
+	20, // 39: rangefill.Meta.Heartbeat:input_type -> rangefill.HeartbeatRequest
+	25, // 40: rangefill.Meta.ListStores:input_type -> rangefill.ListStoresRequest
+	27, // 41: rangefill.Meta.LookupRanges:input_type -> rangefill.LookupRangesRequest
+	28, // 42: rangefill.Meta.FollowDirectory:input_type -> rangefill.DirectoryPosition
+	31, // 43: rangefill.Meta.CreateKeyspace:input_type -> rangefill.CreateKeyspaceRequest
+	36, // 44: rangefill.Meta.PollStores:input_type -> rangefill.PollStoresRequest
+	43, // 45: rangefill.Meta.PollPosition:input_type -> rangefill.MetaPosition
+	5,  // 46: rangefill.Meta.PersistPosition:input_type -> rangefill.PersistPositionRequest
+	32, // 47: rangefill.Meta.WatchJobQueue:input_type -> rangefill.WatchJobQueueRequest
+	39, // 48: rangefill.Meta.RemoveStore:input_type -> rangefill.RemoveStoreRequest
+	38, // 49: rangefill.Meta.AcceptOldDisk:input_type -> rangefill.StoreName
+	8,  // 50: rangefill.Meta.AcceptOldMeta:input_type -> rangefill.AcceptOldMetaRequest
+	13, // 51: rangefill.Meta.DeleteOrphanedKeyspaces:input_type -> rangefill.DeleteOrphanedKeyspacesRequest
+	38, // 52: rangefill.Meta.CheckStoreStop:input_type -> rangefill.StoreName
+	51, // 53: rangefill.MetaLinks.ListReachablePeers:input_type -> rangefill.Empty
 	1,  // 54: rangefill.MetaDiscovery.ListMetaAddresses:input_type -> rangefill.ListMetaAddressesRequest
-	18, // 55: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
-	24, // 56: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
-	29, // 57: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
-	33, // 58: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
-	32, // 59: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
-	54, // 60: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
-	40, // 61: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
-	46, // 62: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
-	9,  // 63: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
-	36, // 64: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
-	43, // 65: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
-	10, // 66: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
-	12, // 67: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
-	17, // 68: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
-	54, // 69: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
+	15, // 55: rangefill.Meta.RegisterStore:output_type -> rangefill.RegisterStoreResponse
+	21, // 56: rangefill.Meta.Heartbeat:output_type -> rangefill.HeartbeatResponse
+	26, // 57: rangefill.Meta.ListStores:output_type -> rangefill.ListStoresResponse
+	30, // 58: rangefill.Meta.LookupRanges:output_type -> rangefill.LookupRangesResponse
+	29, // 59: rangefill.Meta.FollowDirectory:output_type -> rangefill.DirectoryChanges
+	51, // 60: rangefill.Meta.CreateKeyspace:output_type -> rangefill.Empty
+	37, // 61: rangefill.Meta.PollStores:output_type -> rangefill.PollStoresResponse
+	43, // 62: rangefill.Meta.PollPosition:output_type -> rangefill.MetaPosition
+	6,  // 63: rangefill.Meta.PersistPosition:output_type -> rangefill.PersistPositionResponse
+	33, // 64: rangefill.Meta.WatchJobQueue:output_type -> rangefill.ChangeBatch
+	40, // 65: rangefill.Meta.RemoveStore:output_type -> rangefill.RemoveStoreResponse
+	7,  // 66: rangefill.Meta.AcceptOldDisk:output_type -> rangefill.AcceptOldDiskResponse
+	9,  // 67: rangefill.Meta.AcceptOldMeta:output_type -> rangefill.AcceptOldMetaResponse
+	14, // 68: rangefill.Meta.DeleteOrphanedKeyspaces:output_type -> rangefill.DeleteOrphanedKeyspacesResponse
+	51, // 69: rangefill.Meta.CheckStoreStop:output_type -> rangefill.Empty
 	2,  // 70: rangefill.MetaLinks.ListReachablePeers:output_type -> rangefill.MetaAddresses
 	2,  // 71: rangefill.MetaDiscovery.ListMetaAddresses:output_type -> rangefill.MetaAddresses
 	55, // [55:72] is the sub-list for method output_type
@@ -3930,7 +3688,7 @@ func file_meta_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_meta_proto_rawDesc), len(file_meta_proto_rawDesc)),
 			NumEnums:      1,
-			NumMessages:   45,
+			NumMessages:   42,
 			NumExtensions: 0,
 			NumServices:   3,
 		},

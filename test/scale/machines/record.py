@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Prints one JSON line per second with this machine's counters, its nodes' metrics and where their goroutines wait.
 
-Usage: record.py MACHINE_ROLE NODE_ROLE:HTTP_PORT... > timeline.jsonl. RANGEFILL_CERTS_DIR names the credentials.
+Usage: record.py MACHINE_ROLE ROLE:HTTP_PORT... > timeline.jsonl. RANGEFILL_CERTS_DIR names the credentials.
 A line omits the metrics that have not changed. report.py reads the files of all machines.
 """
 
@@ -16,7 +16,7 @@ import time
 from pages import connect_node, fetch_page
 
 METRIC_PATTERN = re.compile(
-    r"^(?:rangefill_)?((?:process_cpu|process_resident|worker_|owner_is|store_b|store_admission|meta_build|meta_is|meta_timestamp_batch|meta_scheduler_op"
+    r"^(?:rangefill_)?((?:process_cpu|process_resident|worker_|owner_is|store_b|bulk_|meta_is|meta_timestamp_req|meta_scheduler_op"
     r"|gateway_(?:wait|shed|retries|forwards)|kvclient|txn_|rpc_susp|raft_(?:event_loop|sync|elections|awake|peer))\w*(?<!_bucket)(?:\{.*\})?) (\S+)$",
     re.MULTILINE,
 )

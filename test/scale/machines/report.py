@@ -90,7 +90,7 @@ def print_statement_waits(run: Run) -> None:
         leader = add_counters(machine.increases[second] for machine in run.list_machines("meta") for second in machine.leader_seconds.intersection(seconds))
         rows.append([interval.get_label(), *waits.values(), get_mean(round_trips), *(get_percentile(round_trips, share) for share in (0.5, 0.9, 0.99)),
                      get_transferred_bytes(leader, "sent") / MEGABYTE / len(seconds), leader["busy_ticks"] / TICKS_PER_SECOND / len(seconds),
-                     leader["meta_timestamp_batch_seconds_count"] / len(seconds)])
+                     leader["meta_timestamp_requests_total"] / len(seconds)])
     print_table(f"Interval | Mean wait, ms: {' | '.join(STATEMENT_WAITS)} | Round trip, ms: mean | p50 | p90 | p99 | Meta leader: MB/s sent | Busy cores | Timestamp requests/s", rows)
 
 
