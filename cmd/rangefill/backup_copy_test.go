@@ -32,7 +32,7 @@ func checkCopyOfCluster(t *testing.T, fixture backupFixture) {
 	jobID := jobs[len(jobs)-1].ID
 	entry, err := metadata.Get(ctx, queue.MakeJobKey(jobID))
 	require.NoError(t, err)
-	protection, err := metadata.Get(ctx, queue.MakeProtectionKey(jobID))
+	protection, err := metadata.Get(ctx, metakv.MakeProtectionKey(jobID))
 	require.NoError(t, err)
 	running := new(pb.Job)
 	require.NoError(t, running.UnmarshalVT(entry.Value))

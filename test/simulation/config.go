@@ -53,6 +53,8 @@ type Workload struct {
 	ComparesScans bool
 	// ReadsVersions follows the table with a kvclient.VersionReader. It requires that the table is not dropped.
 	ReadsVersions bool
+	// RecordsBinlog enables the binlog before the first table, and follows it. It requires that the table is not dropped.
+	RecordsBinlog bool
 	// ShardCount is that of the table and of the built indexes.
 	ShardCount uint32
 	// IsBulkLoaded puts the first rows in base instead of delta.
@@ -163,6 +165,8 @@ type Faults struct {
 	TruncatesLog bool
 	// MissedPollProbability leaves a store out of one poll of ReadsVersions.
 	MissedPollProbability float64
+	// These apply to each interval of the binlog's job (delayRecorder).
+	DeposedRecorderProbability, LateSchemaListProbability float64
 	// SlowWorkerDelay is added to every call of the first worker to a store or to meta.
 	SlowWorkerDelay time.Duration
 	// ExpiredLeaseProbability makes a commit find that its schema lease has just expired.
@@ -250,7 +254,7 @@ type Statistics struct {
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount, IsolatedLockCount             int
 	IncrementCount, MovedWriteCount, PastComparisonCount, InterruptedScanCount        int
-	ReadVersionCount                                                                  int
+	ReadVersionCount, BinlogComparisonCount                                           int
 	StepCount, SimulatedSeconds                                                       int
 }
 

@@ -92,6 +92,7 @@ func (client *metadataClient) List(ctx context.Context, prefix string) ([]metakv
 		result.entries = nil
 	}
 	client.delayLeaseList(ctx, prefix, result.entries)
+	client.delayRecorder(ctx, prefix)
 	return result.entries, result.revision, err
 }
 

@@ -31,6 +31,8 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 		faults.Fence:                    "zombies",
 		faults.ConditionalCheckpoint:    "worker_faults",
 		faults.SpanReplacement:          "zombies",
+		faults.BinlogFence:              "binlog_of_deposed_owners",
+		faults.BinlogSchemaOrder:        "binlog_of_schema_changes",
 		faults.VersionReadScope:         "version_reads",
 		faults.VersionReadLocks:         "version_reads",
 		faults.VersionPollQuorum:        "version_reads_of_deposed_leaders",

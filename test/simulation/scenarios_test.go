@@ -279,6 +279,33 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.ReadVersionCount, total.RedoCount} },
 	},
+	"binlog": {
+		faults: Faults{
+			ChurnInterval: 500 * time.Millisecond, FaultInterval: 700 * time.Millisecond, WorkerWeight: 8, StoreWeight: 2, GatewayWeight: 1, PartitionWeight: 2, MetaWeight: 1,
+			CommitFaultProbability: 0.02, LatePrewriteProbability: 0.03, LostResolveProbability: 0.3, DuplicateProbability: 0.02, PreemptionProbability: 0.05,
+		},
+		adjust: func(config *Config) {
+			config.RecordsBinlog, config.SerialProbability, config.FaultDuration = true, 0.1, 10*time.Second
+			config.Meta.GCRetention, config.Thresholds.MinCompactedVersionCount = 100*time.Millisecond, 1
+		},
+		getCounts: func(total Statistics) []int { return []int{total.BinlogComparisonCount, total.ElectionCount} },
+	},
+	"binlog_of_deposed_owners": {
+		faults:    Faults{DeposedRecorderProbability: 0.1},
+		adjust:    func(config *Config) { config.RecordsBinlog, config.FaultDuration = true, 6*time.Second },
+		getCounts: func(total Statistics) []int { return []int{total.BinlogComparisonCount, total.ElectionCount} },
+	},
+	"binlog_of_schema_changes": {
+		faults: Faults{FaultInterval: 3 * time.Second, WorkerWeight: 3, GatewayWeight: 1, LostResolveProbability: 0.3, LateSchemaListProbability: 0.2},
+		adjust: func(config *Config) {
+			makeRewriteAdjustment(0.05, 0.05)(config)
+			config.FaultDuration = 6 * time.Second
+			config.RecordsBinlog, config.RunsImports = true, true
+		},
+		getCounts: func(total Statistics) []int {
+			return []int{total.BinlogComparisonCount, total.RewriteCount, total.ImportCount}
+		},
+	},
 	"deposed_leaders": {
 		faults: Faults{FaultInterval: 700 * time.Millisecond, DeposedLeaderWeight: 6, StoreWeight: 1, ChurnInterval: time.Second},
 		adjust: func(config *Config) {

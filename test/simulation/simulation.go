@@ -22,6 +22,7 @@ import (
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/metakv/metakvtest"
 	"rangefill/internal/encoding/rowcodec"
+	"rangefill/internal/jobs/binlogrecord"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/identity"
@@ -228,6 +229,11 @@ func (world *world) runScenario(ctx context.Context) error {
 	world.startCluster()
 	world.watchStepRate()
 	checker := world.startGateway(world.client)
+	if world.config.RecordsBinlog {
+		if _, err := world.newBinlogController().Enable(ctx, binlogrecord.Options{}); err != nil {
+			return err
+		}
+	}
 	if err := world.createTable(ctx, checker); err != nil {
 		return err
 	}
@@ -274,6 +280,9 @@ func (world *world) runScenario(ctx context.Context) error {
 	}
 	if world.config.RacesIndexDrops {
 		world.startClient(checker.runIndexDropRaces)
+	}
+	if world.config.RecordsBinlog {
+		world.startClient(checker.followBinlog)
 	}
 	if world.config.MovesRows {
 		world.startClient(checker.runMovedRows)

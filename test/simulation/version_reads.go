@@ -31,20 +31,23 @@ type versionInterval struct {
 	contents    tableContents
 }
 
-// readContents reads no index, so it ignores forced commits.
-func readContents(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, timestamp uint64) (tableContents, error) {
-	contents := tableContents{}
-	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty(); {
-		pairs, remainingSpan, err := kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: timestamp, Span: span, ForcedListTimestamp: math.MaxUint64})
-		if err != nil {
-			return nil, err
-		}
-		for _, pair := range pairs {
-			contents[string(pair.Key)] = string(keys.TrimTuple(pair.Value))
-		}
-		span = remainingSpan
+// readPairs returns the rows of a table. It reads no index, so it ignores forced commits.
+func readPairs(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, timestamp uint64) (pairs []*pb.KeyValue, err error) {
+	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && err == nil; {
+		var page []*pb.KeyValue
+		page, span, err = kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: timestamp, Span: span, ForcedListTimestamp: math.MaxUint64})
+		pairs = append(pairs, page...)
 	}
-	return contents, nil
+	return pairs, err
+}
+
+func readContents(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, timestamp uint64) (tableContents, error) {
+	pairs, err := readPairs(ctx, kv, keyspaceID, timestamp)
+	contents := tableContents{}
+	for _, pair := range pairs {
+		contents[string(pair.Key)] = string(keys.TrimTuple(pair.Value))
+	}
+	return contents, err
 }
 
 // readInterval applies the versions after previous to its contents.

@@ -67,11 +67,11 @@ func NewReader(kv *kvclient.Client, metadata metakv.Store) *Reader {
 
 // GetSettings reads only meta, and fails with ErrDisabled.
 func (reader *Reader) GetSettings(ctx context.Context) (*pb.BinlogSettings, error) {
-	settings, _, err := ReadSettings(ctx, reader.metadata)
+	settings, err := ReadSettings(ctx, reader.metadata)
 	if err == nil && settings.KeyspaceId == 0 {
 		return nil, ErrDisabled
 	}
-	return settings, err
+	return settings.BinlogSettings, err
 }
 
 func makeGapError(reason string) error { return fmt.Errorf("%w: %s", ErrGap, reason) }

@@ -94,3 +94,8 @@ func MakeReadTimeKey(keyspaceID uint32) string {
 func MakeRunOwnerKey(jobID uint64) string {
 	return fmt.Sprintf("%s%020d", RunOwnerPrefix, jobID)
 }
+
+// MakeProtectionKey returns the key of a job's pb.Protection.
+func MakeProtectionKey(jobID uint64) string {
+	return fmt.Sprintf("%s%010d", ProtectionPrefix, jobID)
+}

@@ -21,11 +21,11 @@ const (
 )
 
 func putProtection(protection *pb.Protection) metakv.Operation {
-	return metakv.Put(queue.MakeProtectionKey(protection.JobId), queue.Encode(protection))
+	return metakv.Put(metakv.MakeProtectionKey(protection.JobId), queue.Encode(protection))
 }
 
 func releaseProtection(jobID uint64) metakv.Operation {
-	return metakv.Delete(queue.MakeProtectionKey(jobID))
+	return metakv.Delete(metakv.MakeProtectionKey(jobID))
 }
 
 // protectAllKeyspaces is JOB_STEP_PLAN. The keyspaces of the snapshot are known only after its timestamp.
@@ -43,7 +43,7 @@ func protectAllKeyspaces(ctx context.Context, driver *owner.Driver) error {
 
 // updateProtection fails the job if its protection has expired. It never recreates one, so an existing one has had no gap.
 func updateProtection(ctx context.Context, driver *owner.Driver, update func(*pb.Protection)) error {
-	entry, err := driver.Metadata.Get(ctx, queue.MakeProtectionKey(driver.JobID))
+	entry, err := driver.Metadata.Get(ctx, metakv.MakeProtectionKey(driver.JobID))
 	if err != nil {
 		return err
 	}

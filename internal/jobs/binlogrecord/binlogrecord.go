@@ -42,7 +42,7 @@ func (Kind) RunSubtask(_ context.Context, task *worker.Execution) error { return
 
 // AdvanceJob implements owner.Kind.
 func (kind Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
-	settings, isUnchanged, err := binlog.ReadSettings(ctx, driver.Metadata)
+	settings, err := binlog.ReadSettings(ctx, driver.Metadata)
 	switch {
 	case err != nil:
 		return err
@@ -53,10 +53,10 @@ func (kind Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 	}
 	switch driver.Job.Step {
 	case pb.JobStep_JOB_STEP_PLAN:
-		return protectHistory(ctx, driver, settings, isUnchanged)
+		return protectHistory(ctx, driver, settings)
 	case pb.JobStep_JOB_STEP_CREATE_LOG:
 		return withTransactions(ctx, driver, func(transactions *txn.Client) error {
-			return createLog(ctx, driver, transactions, settings, isUnchanged)
+			return createLog(ctx, driver, transactions, settings)
 		})
 	case pb.JobStep_JOB_STEP_RECORD:
 		return withTransactions(ctx, driver, func(transactions *txn.Client) error { return kind.recordLog(ctx, driver, transactions, settings) })
@@ -67,7 +67,7 @@ func (kind Kind) AdvanceJob(ctx context.Context, driver *owner.Driver) error {
 
 // RollBackJob implements owner.Kind. The log stays readable up to its end, where its readers get the cause.
 func (Kind) RollBackJob(ctx context.Context, driver *owner.Driver) error {
-	settings, isUnchanged, err := binlog.ReadSettings(ctx, driver.Metadata)
+	settings, err := binlog.ReadSettings(ctx, driver.Metadata)
 	if err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (Kind) RollBackJob(ctx context.Context, driver *owner.Driver) error {
 		return driver.WriteJob(ctx, final, nil)
 	}
 	settings.Failure = cmp.Or(settings.Failure, final.Failure.GetMessage())
-	return driver.WriteJob(ctx, final, []metakv.Condition{isUnchanged}, binlog.PutSettings(settings), catalog.ReleaseSchemaChanges())
+	return driver.WriteJob(ctx, final, []metakv.Condition{settings.IsUnchanged}, binlog.PutSettings(settings.BinlogSettings), catalog.ReleaseSchemaChanges())
 }
 
 func makeFailure(format string, arguments ...any) error {
@@ -97,29 +97,25 @@ func withTransactions(ctx context.Context, driver *owner.Driver, use func(*txn.C
 }
 
 // putProtection keeps the versions above timestamp until the job is too far behind.
-func putProtection(settings *pb.BinlogSettings, timestamp uint64) metakv.Operation {
-	return metakv.Put(queue.MakeProtectionKey(settings.JobId), queue.Encode(&pb.Protection{
-		JobId: settings.JobId, Timestamp: timestamp, ExpiryTimestamp: keys.AddDuration(timestamp, getMaxLag(settings)), CoversAllKeyspaces: true, IsAdvancing: true,
+func putProtection(settings binlog.Settings, timestamp uint64) metakv.Operation {
+	return metakv.Put(metakv.MakeProtectionKey(settings.JobId), queue.Encode(&pb.Protection{
+		JobId: settings.JobId, Timestamp: timestamp, ExpiryTimestamp: keys.AddDuration(timestamp, settings.GetMaxLag()), CoversAllKeyspaces: true, IsAdvancing: true,
 	}))
 }
 
-func getMaxLag(settings *pb.BinlogSettings) time.Duration {
-	return time.Duration(settings.Options.MaxLagSeconds) * time.Second
-}
-
 // protectHistory is JOB_STEP_PLAN. The log can start only at a timestamp and a revision that follow this write.
-func protectHistory(ctx context.Context, driver *owner.Driver, settings *pb.BinlogSettings, isUnchanged metakv.Condition) error {
+func protectHistory(ctx context.Context, driver *owner.Driver, settings binlog.Settings) error {
 	timestamp, err := driver.KV.GetTimestamp(ctx)
 	if err != nil {
 		return err
 	}
 	next := driver.Job.CloneVT()
 	next.Step = pb.JobStep_JOB_STEP_CREATE_LOG
-	return driver.WriteJob(ctx, next, []metakv.Condition{isUnchanged}, putProtection(settings, timestamp), catalog.RetainSchemaChanges(0))
+	return driver.WriteJob(ctx, next, []metakv.Condition{settings.IsUnchanged}, putProtection(settings, timestamp), catalog.RetainSchemaChanges(0))
 }
 
 // createLog is JOB_STEP_CREATE_LOG. Its last write makes the gateways replication sources.
-func createLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings *pb.BinlogSettings, isUnchanged metakv.Condition) error {
+func createLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings binlog.Settings) error {
 	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, creationTTL)
 	if err != nil {
 		return err
@@ -138,11 +134,11 @@ func createLog(ctx context.Context, driver *owner.Driver, transactions *txn.Clie
 		return err
 	}
 	settings.OriginTimestamp = cmp.Or(settings.OriginTimestamp, settings.StartTimestamp)
-	if err := binlog.CreateLog(ctx, transactions, settings, schemaRevision); err != nil {
+	if err := binlog.CreateLog(ctx, transactions, settings.BinlogSettings, schemaRevision); err != nil {
 		return err
 	}
 	next := driver.Job.CloneVT()
 	next.Step = pb.JobStep_JOB_STEP_RECORD
-	return driver.WriteJob(ctx, next, []metakv.Condition{isUnchanged, metakv.RequireModifiedAt(records[0].Key, records[0].ModRevision)},
-		append(metakv.AdoptKeyspace(settings.KeyspaceId), binlog.PutSettings(settings))...)
+	return driver.WriteJob(ctx, next, []metakv.Condition{settings.IsUnchanged, metakv.RequireModifiedAt(records[0].Key, records[0].ModRevision)},
+		append(metakv.AdoptKeyspace(settings.KeyspaceId), binlog.PutSettings(settings.BinlogSettings))...)
 }

@@ -80,7 +80,7 @@ func (controller *Controller) Enable(ctx context.Context, options Options) (*pb.
 	}
 	hasSubmitted := false
 	for backoff := (concurrency.Backoff{Limit: 50 * time.Millisecond}); ; {
-		settings, isUnchanged, err := binlog.ReadSettings(ctx, controller.metadata)
+		settings, err := binlog.ReadSettings(ctx, controller.metadata)
 		if err != nil {
 			return nil, err
 		}
@@ -89,14 +89,14 @@ func (controller *Controller) Enable(ctx context.Context, options Options) (*pb.
 		case hasSubmitted && (settings.JobId == 0 || settings.Failure != ""):
 			return nil, errors.New("the binlog has not started: " + cmp.Or(settings.Failure, "another command has disabled it"))
 		case settings.JobId == 0 || settings.Failure != "":
-			hasSubmitted, err = controller.submitJob(ctx, settings, isUnchanged, next)
+			hasSubmitted, err = controller.submitJob(ctx, settings, next)
 		case !slices.Equal(next.TablePatterns, settings.Options.TablePatterns):
 			return nil, fmt.Errorf("the binlog is enabled with --tables=%q; to change that, disable it first, after which its consumers need a new dump", settings.Options.TablePatterns)
 		case !next.EqualVT(settings.Options):
 			settings.Options = next
-			_, err = queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, []metakv.Condition{isUnchanged}, binlog.PutSettings(settings))
+			_, err = queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, []metakv.Condition{settings.IsUnchanged}, binlog.PutSettings(settings.BinlogSettings))
 		case settings.KeyspaceId != 0:
-			return settings, controller.catalog.PersistOnMajority(ctx)
+			return settings.BinlogSettings, controller.catalog.PersistOnMajority(ctx)
 		default:
 			err = backoff.Wait(ctx, controller.runtime)
 		}
@@ -107,7 +107,7 @@ func (controller *Controller) Enable(ctx context.Context, options Options) (*pb.
 }
 
 // submitJob removes the log of previous, if there is one, and queues the job of a new one.
-func (controller *Controller) submitJob(ctx context.Context, previous *pb.BinlogSettings, isUnchanged metakv.Condition, options *pb.BinlogOptions) (isSubmitted bool, _ error) {
+func (controller *Controller) submitJob(ctx context.Context, previous binlog.Settings, options *pb.BinlogOptions) (isSubmitted bool, _ error) {
 	job := &pb.Job{Kind: pb.JobKind_JOB_KIND_BINLOG}
 	conditions, operations, err := controller.jobs.PrepareSubmission(ctx, nil, job)
 	if err != nil {
@@ -122,13 +122,13 @@ func (controller *Controller) submitJob(ctx context.Context, previous *pb.Binlog
 			return false, err
 		}
 	}
-	result, err := queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, append(conditions, isUnchanged), slices.Concat(operations, replaceLog(previous, next))...)
+	result, err := queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, append(conditions, previous.IsUnchanged), slices.Concat(operations, replaceLog(previous, next))...)
 	return result.IsApplied, err
 }
 
 // replaceLog returns the operations that store next, and release all that the log of previous holds.
-func replaceLog(previous, next *pb.BinlogSettings) []metakv.Operation {
-	operations := []metakv.Operation{binlog.PutSettings(next), catalog.ReleaseSchemaChanges(), metakv.Delete(queue.MakeProtectionKey(previous.JobId))}
+func replaceLog(previous binlog.Settings, next *pb.BinlogSettings) []metakv.Operation {
+	operations := []metakv.Operation{binlog.PutSettings(next), catalog.ReleaseSchemaChanges(), metakv.Delete(metakv.MakeProtectionKey(previous.JobId))}
 	if previous.KeyspaceId != 0 {
 		operations = append(operations, metakv.DropKeyspace(previous.KeyspaceId)...)
 	}
@@ -139,7 +139,7 @@ func replaceLog(previous, next *pb.BinlogSettings) []metakv.Operation {
 func (controller *Controller) Disable(ctx context.Context) (wasEnabled bool, _ error) {
 	var jobID uint64
 	for {
-		settings, isUnchanged, err := binlog.ReadSettings(ctx, controller.metadata)
+		settings, err := binlog.ReadSettings(ctx, controller.metadata)
 		if err != nil {
 			return false, err
 		}
@@ -147,7 +147,7 @@ func (controller *Controller) Disable(ctx context.Context) (wasEnabled bool, _ e
 			break
 		}
 		next := &pb.BinlogSettings{SourceUuid: settings.SourceUuid, OriginTimestamp: settings.OriginTimestamp}
-		if _, err := queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, []metakv.Condition{isUnchanged}, replaceLog(settings, next)...); err != nil {
+		if _, err := queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, []metakv.Condition{settings.IsUnchanged}, replaceLog(settings, next)...); err != nil {
 			return false, err
 		}
 		jobID = settings.JobId

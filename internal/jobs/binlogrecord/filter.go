@@ -58,8 +58,10 @@ func (filter tableFilter) selectChange(change *pb.SchemaChange) *pb.SchemaChange
 	if !filter.hasDatabase(change.DroppedDatabase) {
 		change.DroppedDatabase = ""
 	}
-	if view := change.WrittenView; view != nil && !filter.hasTable(view.Database, view.Name) {
-		change.WrittenView = nil
+	// A replica rejects a view of a table that it lacks.
+	isOmitted := func(source *pb.ViewSource) bool { return !filter.hasTable(source.Database, source.Name) }
+	if view := change.WrittenView; view != nil && (!filter.hasTable(view.Database, view.Name) || slices.ContainsFunc(view.Sources, isOmitted)) {
+		change.WrittenView, change.DroppedViews = nil, append(change.DroppedViews, &pb.TableName{Database: view.Database, Name: view.Name})
 	}
 	change.DroppedViews = slices.DeleteFunc(change.DroppedViews, func(view *pb.TableName) bool { return !filter.hasTable(view.Database, view.Name) })
 	return change

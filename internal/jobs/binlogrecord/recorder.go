@@ -42,12 +42,10 @@ const (
 type recorder struct {
 	Kind
 	driver   *owner.Driver
-	settings *pb.BinlogSettings
+	settings binlog.Settings
 	writer   *binlog.Writer
 	versions *kvclient.VersionReader
 	tables   *tableSet
-	// protection is the job's entry in etcd, as last read.
-	protection metakv.Entry
 	// resolvedTimestamp and schemaRevision are ahead of the head's while nothing is written.
 	resolvedTimestamp uint64
 	schemaRevision    int64
@@ -59,12 +57,9 @@ type recorder struct {
 	checkpointUptime, publicationUptime time.Duration
 }
 
-func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings *pb.BinlogSettings) error {
+func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings binlog.Settings) error {
 	kind.SortMemoryBytes, kind.MaxBulkBytes = cmp.Or(kind.SortMemoryBytes, defaultSortMemoryBytes), cmp.Or(kind.MaxBulkBytes, defaultMaxBulkBytes)
 	job := &recorder{Kind: kind, driver: driver, settings: settings, versions: driver.KV.NewVersionReader(), intervalLength: minIntervalLength}
-	if err := job.checkContinuity(ctx); err != nil {
-		return err
-	}
 	// A read of an unavailable range has no timeout, but must not outlast the log.
 	group, groupContext := concurrency.NewGroup(ctx, driver.Runtime, 0)
 	group.Go(func() error { return superviseLog(groupContext, driver) })
@@ -84,7 +79,7 @@ func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactio
 // recordIntervals never returns nil.
 func (job *recorder) recordIntervals(ctx context.Context, transactions *txn.Client) (err error) {
 	driver := job.driver
-	if job.writer, err = binlog.OpenWriter(ctx, driver.KV, transactions, job.settings, driver.Claim.FencingToken); err != nil {
+	if job.writer, err = binlog.OpenWriter(ctx, driver.KV, transactions, job.settings.BinlogSettings, driver.Claim.FencingToken); err != nil {
 		return err
 	}
 	head := job.writer.GetHead()
@@ -134,7 +129,7 @@ func (job *recorder) recordInterval(ctx context.Context) (hasBacklog bool, err e
 		return err
 	}
 	if faults.IsDisabled(faults.BinlogSchemaOrder) {
-		err = cmp.Or(listChanges(), concurrency.Sleep(ctx, job.driver.Runtime, 2*closingDelay))
+		err = listChanges()
 	}
 	endTimestamp, hasBacklog, timestampError := job.chooseIntervalEnd(ctx)
 	if err = cmp.Or(err, timestampError); err != nil || endTimestamp <= job.resolvedTimestamp {
@@ -172,17 +167,17 @@ func (job *recorder) recordInterval(ctx context.Context) (hasBacklog bool, err e
 	return hasBacklog, job.publishInterval(ctx)
 }
 
-func (job *recorder) publishInterval(ctx context.Context) error {
+func (job *recorder) publishInterval(ctx context.Context) (err error) {
 	previous := job.writer.GetHead()
 	uptime := job.driver.Runtime.GetUptime()
 	if !job.writer.HasUnpublishedTransactions() && uptime-job.publicationUptime < maxIdleDuration {
 		return nil
 	}
 	job.publicationUptime = uptime
-	if err := job.checkContinuity(ctx); err != nil {
+	if job.settings, err = checkSettings(ctx, job.driver); err != nil {
 		return err
 	}
-	if err := job.writer.Publish(ctx, job.resolvedTimestamp, job.schemaRevision, job.getRetention()); err != nil {
+	if err := job.writer.Publish(ctx, job.resolvedTimestamp, job.schemaRevision, job.settings.GetRetention()); err != nil {
 		return err
 	}
 	reportProgress(job.writer.GetHead())
@@ -191,33 +186,17 @@ func (job *recorder) publishInterval(ctx context.Context) error {
 	return job.driver.SetWaitReason(ctx, "")
 }
 
-func (job *recorder) getRetention() time.Duration {
-	return time.Duration(job.settings.Options.RetentionSeconds) * time.Second
-}
-
-// checkContinuity fails unless the log may continue with what has been read so far.
-func (job *recorder) checkContinuity(ctx context.Context) (err error) {
-	job.settings, job.protection, err = readContinuity(ctx, job.driver)
-	return err
-}
-
-// readContinuity returns the job's settings and protection. A protection that exists has never been absent.
-func readContinuity(ctx context.Context, driver *owner.Driver) (*pb.BinlogSettings, metakv.Entry, error) {
-	protection, err := driver.Metadata.Get(ctx, queue.MakeProtectionKey(driver.JobID))
-	if err != nil {
-		return nil, protection, err
-	}
-	settings, _, err := binlog.ReadSettings(ctx, driver.Metadata)
+// checkSettings fails unless the log may continue with what has been read so far.
+func checkSettings(ctx context.Context, driver *owner.Driver) (binlog.Settings, error) {
+	settings, err := binlog.ReadSettings(ctx, driver.Metadata)
 	switch {
 	case err != nil:
 	case settings.JobId != driver.JobID:
 		err = fmt.Errorf("%w: the binlog was disabled", owner.ErrConflict)
 	case settings.Failure != "":
 		err = makeFailure("%s", settings.Failure)
-	case !protection.Exists():
-		err = makeFailure("its recording has fallen more than max_lag=%s behind, and the stores have deleted the history that it needs", getMaxLag(settings))
 	}
-	return settings, protection, err
+	return settings, err
 }
 
 // superviseLog returns once the log has ended.
@@ -226,7 +205,7 @@ func superviseLog(ctx context.Context, driver *owner.Driver) error {
 		if err := concurrency.Sleep(ctx, driver.Runtime, checkpointInterval); err != nil {
 			return err
 		}
-		if _, _, err := readContinuity(ctx, driver); err != nil {
+		if _, err := checkSettings(ctx, driver); err != nil {
 			return err
 		}
 	}
@@ -236,14 +215,14 @@ func superviseLog(ctx context.Context, driver *owner.Driver) error {
 func (job *recorder) commitCheckpoint(ctx context.Context) error {
 	driver, head := job.driver, job.writer.GetHead()
 	job.checkpointUptime = driver.Runtime.GetUptime()
-	// If a condition fails, the next checkContinuity or the end of the term shows why.
+	// If a condition fails, the next checkSettings or the end of the term shows why.
 	_, err := queue.CommitUntilKnown(ctx, driver.Runtime, driver.Metadata,
-		[]metakv.Condition{metakv.RequireCreatedAt(driver.Claim.Key, driver.Claim.FencingToken), metakv.RequireModifiedAt(job.protection.Key, job.protection.ModRevision)},
+		[]metakv.Condition{metakv.RequireCreatedAt(driver.Claim.Key, driver.Claim.FencingToken), metakv.RequireModifiedAt(job.settings.Protection.Key, job.settings.Protection.ModRevision)},
 		putProtection(job.settings, head.ResolvedTimestamp), catalog.RetainSchemaChanges(head.SchemaRevision))
 	if err != nil {
 		return err
 	}
-	hasMore, err := job.writer.PurgeFiles(ctx, keys.AddDuration(head.ResolvedTimestamp, -job.getRetention()))
+	hasMore, err := job.writer.PurgeFiles(ctx, keys.AddDuration(head.ResolvedTimestamp, -job.settings.GetRetention()))
 	if hasMore {
 		job.checkpointUptime -= checkpointInterval
 	}

@@ -95,11 +95,6 @@ func MakeResultKey(jobID, subtaskID uint64) string {
 // MakeHoldKey returns the key with which a job keeps a snapshot from garbage collection.
 func MakeHoldKey(jobID uint64) string { return fmt.Sprintf("%sjob-%d", metakv.ReaderHoldPrefix, jobID) }
 
-// MakeProtectionKey returns the key of a job's pb.Protection.
-func MakeProtectionKey(jobID uint64) string {
-	return fmt.Sprintf("%s%010d", metakv.ProtectionPrefix, jobID)
-}
-
 // MakeInputPrefix returns the prefix of keys that a job's kind names, and that end with the job.
 func MakeInputPrefix(jobID uint64) string { return fmt.Sprintf("%s%010d/", inputPrefix, jobID) }
 
@@ -145,7 +140,7 @@ func MakeJobOperations(job *pb.Job) []metakv.Operation {
 			metakv.DeletePrefix(MakeInputPrefix(job.Id)),
 			metakv.Delete(metakv.MakeRunOwnerKey(job.Id)),
 			metakv.Delete(MakeHoldKey(job.Id)),
-			metakv.Delete(MakeProtectionKey(job.Id)),
+			metakv.Delete(metakv.MakeProtectionKey(job.Id)),
 		}
 		if job.Id > historyLength {
 			operations = append(operations, metakv.Delete(makeHistoryKey(job.Id-historyLength)))

@@ -10,7 +10,6 @@ import (
 	"github.com/google/uuid"
 
 	"rangefill/internal/cluster/binlog"
-	"rangefill/internal/cluster/gc"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/rpc/pb"
@@ -66,7 +65,7 @@ func (status *BinlogStatus) FormatSummary() string {
 
 // GetBinlogStatus needs only the meta nodes. If the stores do not answer, it reports the lag of the last checkpoint.
 func (client *Client) GetBinlogStatus(ctx context.Context) (*BinlogStatus, error) {
-	settings, _, err := binlog.ReadSettings(ctx, client.Meta.KV)
+	settings, err := binlog.ReadSettings(ctx, client.Meta.KV)
 	if err != nil || settings.JobId == 0 {
 		return &BinlogStatus{State: BinlogDisabled, Tables: []string{}}, err
 	}
@@ -83,10 +82,7 @@ func (client *Client) GetBinlogStatus(ctx context.Context) (*BinlogStatus, error
 	if settings.KeyspaceId == 0 || settings.IsUnreliable {
 		return status, nil
 	}
-	resolvedTimestamp, err := client.addBinlogPositions(ctx, status)
-	if err != nil {
-		return nil, err
-	}
+	resolvedTimestamp := client.addBinlogPositions(ctx, status, settings)
 	timestamp, err := client.Meta.GetTimestamp(ctx)
 	if resolvedTimestamp != 0 {
 		status.LagSeconds = max(keys.GetWallTime(timestamp).Sub(keys.GetWallTime(resolvedTimestamp)).Seconds(), 0)
@@ -94,7 +90,7 @@ func (client *Client) GetBinlogStatus(ctx context.Context) (*BinlogStatus, error
 	return status, err
 }
 
-func (client *Client) addBinlogJob(ctx context.Context, status *BinlogStatus, settings *pb.BinlogSettings) error {
+func (client *Client) addBinlogJob(ctx context.Context, status *BinlogStatus, settings binlog.Settings) error {
 	job, err := client.Jobs.GetStatus(ctx, settings.JobId)
 	if errors.Is(err, queue.ErrJobNotFound) {
 		status.Problem = err.Error()
@@ -115,7 +111,7 @@ func (client *Client) addBinlogJob(ctx context.Context, status *BinlogStatus, se
 }
 
 // addBinlogPositions returns the resolved timestamp of the log, or 0 if that is unknown.
-func (client *Client) addBinlogPositions(ctx context.Context, status *BinlogStatus) (resolvedTimestamp uint64, _ error) {
+func (client *Client) addBinlogPositions(ctx context.Context, status *BinlogStatus, settings binlog.Settings) (resolvedTimestamp uint64) {
 	headContext, cancel := context.WithTimeout(ctx, binlogHeadTimeout)
 	defer cancel()
 	log, err := binlog.NewReader(client.getKV(), client.Meta.KV).GetStatus(headContext)
@@ -123,14 +119,10 @@ func (client *Client) addBinlogPositions(ctx context.Context, status *BinlogStat
 		sourceUUID := [16]byte(log.Settings.SourceUuid)
 		status.ExecutedGTIDs, status.PurgedGTIDs = gtid.MakePrefix(sourceUUID, log.End.NextNumber-1).String(), gtid.MakePrefix(sourceUUID, log.Start.NextNumber-1).String()
 		status.FirstFile, status.File, status.Position = binlog.FormatFileName(log.Start.FileIndex), binlog.FormatFileName(log.End.FileIndex), log.End.Offset
-		return log.ResolvedTimestamp, nil
+		return log.ResolvedTimestamp
 	}
 	status.Problem = queue.JoinWaitReasons(status.Problem, "the log cannot be read: "+err.Error())
-	protections, _, err := gc.ListProtections(ctx, client.Meta.KV)
-	for _, protection := range protections {
-		if protection.JobId == status.JobID {
-			resolvedTimestamp = protection.Timestamp
-		}
-	}
-	return resolvedTimestamp, err
+	protection := new(pb.Protection)
+	_ = protection.UnmarshalVT(settings.Protection.Value) // Its timestamp then stays 0.
+	return protection.Timestamp
 }

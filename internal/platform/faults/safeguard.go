@@ -185,8 +185,6 @@ const (
 const (
 	// Without BinlogFence, a writer of the binlog overwrites a head that it has not read.
 	BinlogFence Safeguard = "binlog_fence"
-	// Without BinlogLossCheck, the binlog continues after an accepted loss.
-	BinlogLossCheck Safeguard = "binlog_loss_check"
 	// Without BinlogSchemaOrder, the job lists the schema changes before it takes the timestamp of an interval.
 	BinlogSchemaOrder Safeguard = "binlog_schema_order"
 )
