@@ -2,11 +2,10 @@ package kvclient
 
 import (
 	"bytes"
-	"cmp"
+	"maps"
 	"slices"
 
-	"github.com/google/btree"
-
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 )
@@ -18,9 +17,9 @@ type leaderTable struct {
 	// answeredIDs are the stores that have answered the last poll.
 	answeredIDs []uint64
 	byRangeID   map[uint64][]storeReportEntry
-	byKey       *btree.BTreeG[*leaderEntry]
-	// pagedLeaders are the entries that have a page.
-	pagedLeaders []*leaderEntry
+	// coverageChanges has, by key, the number of confirmed ranges that start there minus those that end there, unless that is 0.
+	// Adjacent ranges cancel out, so it has elements only at the ends of keyspaces, gaps and overlaps.
+	coverageChanges map[string]int
 }
 
 type polledStore struct {
@@ -37,21 +36,19 @@ type storeReportEntry struct {
 }
 
 type leaderEntry struct {
-	startKey, endKey []byte
-	isConfirmed      bool
-	// page is from the last poll.
-	page    *pb.VersionPage
-	storeID uint64
-	report  *pb.LeadershipReport
+	storeID     uint64
+	report      *pb.LeadershipReport
+	isConfirmed bool
+}
+
+// confirmedPage is the answer of a confirmed leader for the span of its range.
+type confirmedPage struct {
+	span *pb.Span
+	page *pb.VersionPage
 }
 
 func newLeaderTable() *leaderTable {
-	return &leaderTable{
-		stores: map[uint64]*polledStore{}, byRangeID: map[uint64][]storeReportEntry{},
-		byKey: btree.NewG(32, func(left, right *leaderEntry) bool {
-			return cmp.Or(bytes.Compare(left.startKey, right.startKey), cmp.Compare(left.storeID, right.storeID), cmp.Compare(left.report.GetRangeId(), right.report.GetRangeId())) < 0
-		}),
-	}
+	return &leaderTable{stores: map[uint64]*polledStore{}, byRangeID: map[uint64][]storeReportEntry{}, coverageChanges: map[string]int{}}
 }
 
 // listDigests returns pb.PollVersionsRequest.BucketDigests.
@@ -76,13 +73,6 @@ func (table *leaderTable) applyResponses(storeIDs []uint64, responses []*pb.Poll
 		for _, bucket := range response.Buckets {
 			changedRangeIDs = table.replaceBucket(changedRangeIDs, storeID, bucket)
 		}
-		for _, page := range response.Pages {
-			for _, reported := range table.byRangeID[page.RangeId] {
-				if reported.storeID == storeID && reported.leader != nil {
-					reported.leader.page, table.pagedLeaders = page, append(table.pagedLeaders, reported.leader)
-				}
-			}
-		}
 	}
 	slices.Sort(answeredIDs)
 	for _, storeID := range table.answeredIDs {
@@ -91,11 +81,7 @@ func (table *leaderTable) applyResponses(storeIDs []uint64, responses []*pb.Poll
 		}
 	}
 	if table.answeredIDs = answeredIDs; haveProcessesChanged {
-		table.byKey.Ascend(func(leader *leaderEntry) bool {
-			table.updateConfirmation(leader)
-			return true
-		})
-		return
+		changedRangeIDs = slices.Collect(maps.Keys(table.byRangeID))
 	}
 	for _, rangeID := range changedRangeIDs {
 		for _, reported := range table.byRangeID[rangeID] {
@@ -112,7 +98,7 @@ func (table *leaderTable) replaceBucket(changedRangeIDs []uint64, storeID uint64
 	for _, rangeID := range store.rangeIDs[bucketIndex] {
 		remaining := slices.DeleteFunc(table.byRangeID[rangeID], func(reported storeReportEntry) bool {
 			if reported.storeID == storeID && reported.leader != nil {
-				table.byKey.Delete(reported.leader)
+				table.setConfirmation(reported.leader, false)
 			}
 			return reported.storeID == storeID
 		})
@@ -123,9 +109,8 @@ func (table *leaderTable) replaceBucket(changedRangeIDs []uint64, storeID uint64
 	rangeIDs := make([]uint64, len(bucket.Reports))
 	for index, report := range bucket.Reports {
 		reported := storeReportEntry{storeID: storeID, epoch: report.Epoch, term: report.Term, leaderStoreID: report.LeaderStoreId}
-		if span := report.Range.GetSpan(); span != nil {
-			reported.leader = &leaderEntry{startKey: span.StartKey, endKey: span.EndKey, storeID: storeID, report: report}
-			table.byKey.ReplaceOrInsert(reported.leader)
+		if report.Range != nil {
+			reported.leader = &leaderEntry{storeID: storeID, report: report}
 		}
 		rangeIDs[index], table.byRangeID[report.RangeId] = report.RangeId, append(table.byRangeID[report.RangeId], reported)
 	}
@@ -154,28 +139,61 @@ func (table *leaderTable) agreeOnProcess(storeID, peerID uint64) bool {
 // updateConfirmation applies the rule of pb.Leadership to a quorum of any size.
 func (table *leaderTable) updateConfirmation(leader *leaderEntry) {
 	reports := table.byRangeID[leader.report.RangeId]
-	leader.isConfirmed = table.agreeOnProcess(leader.storeID, leader.storeID) && leader.report.Range.HasQuorum(func(member *pb.Replica) bool {
+	table.setConfirmation(leader, table.agreeOnProcess(leader.storeID, leader.storeID) && leader.report.Range.HasQuorum(func(member *pb.Replica) bool {
 		return faults.IsDisabled(faults.VersionPollQuorum) || slices.ContainsFunc(reports, func(reported storeReportEntry) bool {
 			return reported.storeID == member.StoreId && reported.epoch == leader.report.Epoch && reported.term == leader.report.Term && reported.leaderStoreID == leader.storeID &&
 				table.agreeOnProcess(leader.storeID, member.StoreId) && table.agreeOnProcess(member.StoreId, leader.storeID)
 		})
-	})
+	}))
 }
 
-// visitLeaders calls visit with the confirmed leaders in span, by their first keys.
-func (table *leaderTable) visitLeaders(span *pb.Span, visit func(*leaderEntry)) {
-	table.byKey.AscendRange(&leaderEntry{startKey: span.StartKey}, &leaderEntry{startKey: span.EndKey}, func(leader *leaderEntry) bool {
-		if leader.isConfirmed {
-			visit(leader)
-		}
-		return true
-	})
-}
-
-// releasePages must precede the next applyResponses.
-func (table *leaderTable) releasePages() {
-	for _, leader := range table.pagedLeaders {
-		leader.page = nil
+func (table *leaderTable) setConfirmation(leader *leaderEntry, isConfirmed bool) {
+	if leader.isConfirmed == isConfirmed {
+		return
 	}
-	table.pagedLeaders = nil
+	span, change := leader.report.Range.Span, 1
+	if leader.isConfirmed = isConfirmed; !isConfirmed {
+		change = -1
+	}
+	for _, key := range [...]string{string(span.StartKey), string(span.EndKey)} {
+		if table.coverageChanges[key] += change; table.coverageChanges[key] == 0 {
+			delete(table.coverageChanges, key)
+		}
+		change = -change
+	}
+}
+
+// listGaps returns the parts of the ascending keyspaces that no confirmed leader covers.
+func (table *leaderTable) listGaps(keyspaceIDs []uint32) (gaps []*pb.Span) {
+	boundaries, leaderCount := slices.Sorted(maps.Keys(table.coverageChanges)), 0
+	for _, keyspaceID := range keyspaceIDs {
+		keyspace := keys.MakeKeyspaceSpan(keyspaceID)
+		for startKey, endKey := string(keyspace.StartKey), ""; startKey < string(keyspace.EndKey); startKey = endKey {
+			for ; len(boundaries) > 0 && boundaries[0] <= startKey; boundaries = boundaries[1:] {
+				leaderCount += table.coverageChanges[boundaries[0]]
+			}
+			if endKey = string(keyspace.EndKey); len(boundaries) > 0 {
+				endKey = min(endKey, boundaries[0])
+			}
+			if leaderCount == 0 {
+				gaps = append(gaps, &pb.Span{StartKey: []byte(startKey), EndKey: []byte(endKey)})
+			}
+		}
+	}
+	return gaps
+}
+
+// listConfirmedPages takes the arguments of the last applyResponses, and returns the pages by their first keys.
+func (table *leaderTable) listConfirmedPages(storeIDs []uint64, responses []*pb.PollVersionsResponse) (pages []confirmedPage) {
+	for index, response := range responses {
+		for _, page := range response.GetPages() {
+			for _, reported := range table.byRangeID[page.RangeId] {
+				if reported.storeID == storeIDs[index] && reported.leader != nil && reported.leader.isConfirmed {
+					pages = append(pages, confirmedPage{reported.leader.report.Range.Span, page})
+				}
+			}
+		}
+	}
+	slices.SortStableFunc(pages, func(left, right confirmedPage) int { return bytes.Compare(left.span.StartKey, right.span.StartKey) })
+	return pages
 }

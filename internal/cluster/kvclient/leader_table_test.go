@@ -3,6 +3,7 @@ package kvclient
 import (
 	"bytes"
 	"encoding/binary"
+	"math"
 	"slices"
 	"testing"
 
@@ -41,9 +42,33 @@ func makeFullPoll(table *leaderTable, storeCount, rangeCount uint64) (storeIDs [
 	return storeIDs, responses
 }
 
-func countConfirmedLeaders(table *leaderTable) (count int) {
-	table.visitLeaders(keys.MakeKeyspaceSpan(1), func(*leaderEntry) { count++ })
-	return count
+// formatGaps returns the gaps of keyspace 1 between the ranges of makeFullPoll, as range ids.
+func formatGaps(table *leaderTable) (gaps [][2]uint64) {
+	getRangeID := func(key []byte) uint64 {
+		return binary.BigEndian.Uint64(slices.Concat(key[keys.PrefixLength:], bytes.Repeat([]byte{0xff}, 8)))
+	}
+	for _, gap := range table.listGaps([]uint32{1}) {
+		gaps = append(gaps, [2]uint64{getRangeID(gap.StartKey), getRangeID(gap.EndKey)})
+	}
+	return gaps
+}
+
+// keyspaceBound is the first or the last key of the keyspace, in a result of formatGaps.
+const keyspaceBound = math.MaxUint64
+
+func TestGapsAreTheRangesWithoutConfirmedLeader(t *testing.T) {
+	table := newLeaderTable()
+	storeIDs, responses := makeFullPoll(table, 5, 10)
+	responses[1] = nil
+	table.applyResponses(storeIDs, responses)
+	require.Equal(t, [][2]uint64{{keyspaceBound, 0}, {1, 2}, {6, 7}, {10, keyspaceBound}}, formatGaps(table))
+	require.Equal(t, []*pb.Span{keys.MakeKeyspaceSpan(2), keys.MakeKeyspaceSpan(3)}, table.listGaps([]uint32{2, 3}))
+
+	// Range 0 has merged with the next two, of which one has answered before that.
+	storeIDs, responses = makeFullPoll(table, 5, 10)
+	responses[1], responses[0].Buckets[0].Reports[0].Range.Span.EndKey = nil, responses[2].Buckets[2].Reports[0].Range.Span.EndKey
+	table.applyResponses(storeIDs, responses)
+	require.Equal(t, [][2]uint64{{keyspaceBound, 0}, {6, 7}, {10, keyspaceBound}}, formatGaps(table))
 }
 
 func TestLeaderNeedsQuorumInTheSamePoll(t *testing.T) {
@@ -74,7 +99,7 @@ func TestLeaderNeedsQuorumInTheSamePoll(t *testing.T) {
 					injectFault(responses)
 				}
 				table.applyResponses(storeIDs, responses)
-				require.Equal(t, isFaulty, countConfirmedLeaders(table) == 0)
+				require.Equal(t, isFaulty, len(formatGaps(table)) == 1)
 			}
 		})
 	}
@@ -93,14 +118,6 @@ func BenchmarkIdlePoll(b *testing.B) {
 	}
 	for b.Loop() {
 		table.applyResponses(storeIDs, responses)
-		var nextKey []byte
-		adjacentCount := 0
-		table.visitLeaders(keys.MakeKeyspaceSpan(1), func(leader *leaderEntry) {
-			if bytes.Equal(leader.startKey, nextKey) {
-				adjacentCount++
-			}
-			nextKey = leader.endKey
-		})
-		require.Equal(b, rangeCount-1, adjacentCount)
+		require.Len(b, table.listGaps([]uint32{1}), 2)
 	}
 }

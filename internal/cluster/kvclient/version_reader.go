@@ -11,7 +11,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 )
@@ -40,8 +39,15 @@ func (client *Client) NewVersionReader() *VersionReader {
 	return &VersionReader{client: client, leaders: newLeaderTable()}
 }
 
-// GetRangeCount returns the number of leaders in the last poll.
-func (reader *VersionReader) GetRangeCount() int { return reader.leaders.byKey.Len() }
+// CountReplicasPerStore returns the mean number of replicas that a store has visited for the last poll.
+func (reader *VersionReader) CountReplicasPerStore() (count int) {
+	for _, storeID := range reader.leaders.answeredIDs {
+		for _, rangeIDs := range reader.leaders.stores[storeID].rangeIDs {
+			count += len(rangeIDs)
+		}
+	}
+	return count / max(len(reader.leaders.answeredIDs), 1)
+}
 
 // ReadVersions is Client.ScanVersions for whole keyspaces, which are ascending. It polls the given stores. The ranges of
 // any other store, and those without a confirmed leader, are read singly.
@@ -55,28 +61,20 @@ func (reader *VersionReader) ReadVersions(ctx context.Context, storeIDs []uint64
 	})
 	reader.leaders.applyResponses(storeIDs, responses)
 	read, ctx := reader.client.startVersionRead(ctx, fromTimestamp, toTimestamp, onVersions)
-	var gaps []*pb.Span
-	for _, keyspaceID := range keyspaceIDs {
-		keyspace := keys.MakeKeyspaceSpan(keyspaceID)
-		nextKey := keyspace.StartKey
-		// Two confirmed leaders overlap if one has answered before a split or a merge, and the other after it.
-		reader.leaders.visitLeaders(keyspace, func(leader *leaderEntry) {
-			order := bytes.Compare(leader.startKey, nextKey)
-			if order < 0 {
-				return
-			}
-			if order > 0 {
-				gaps = append(gaps, &pb.Span{StartKey: nextKey, EndKey: leader.startKey})
-			}
-			if nextKey = leader.endKey; leader.page != nil {
-				read.startPage(ctx, leader.report.Range.Span, leader.page)
-			}
-		})
-		if !bytes.Equal(nextKey, keyspace.EndKey) {
-			gaps = append(gaps, &pb.Span{StartKey: nextKey, EndKey: keyspace.EndKey})
+	gaps := reader.leaders.listGaps(keyspaceIDs)
+	var nextKey []byte
+	for _, confirmed := range reader.leaders.listConfirmedPages(storeIDs, responses) {
+		// Two confirmed ranges overlap if one has answered before a split or a merge, and the other after it. Either answer is complete.
+		switch span := confirmed.span; {
+		case bytes.Compare(span.StartKey, nextKey) >= 0:
+			read.startPage(ctx, span, confirmed.page)
+		case bytes.Compare(span.EndKey, nextKey) > 0:
+			gaps = append(gaps, &pb.Span{StartKey: nextKey, EndKey: span.EndKey})
+		default:
+			continue
 		}
+		nextKey = confirmed.span.EndKey
 	}
-	reader.leaders.releasePages()
 	versionGapCounter.Add(float64(len(gaps)))
 	for _, gap := range gaps {
 		read.startSpan(ctx, gap)

@@ -23,9 +23,9 @@ import (
 const (
 	// closingDelay is the age of an interval's end. A commit that reaches its leader later than that after its timestamp has to take another.
 	closingDelay = 100 * time.Millisecond
-	// Polls are minPollInterval apart, or pollIntervalPerRange for each range if that is more.
-	minPollInterval      = 100 * time.Millisecond
-	pollIntervalPerRange = 750 * time.Nanosecond
+	// Polls are pollIntervalPerReplica apart for each replica of a store, within these limits.
+	pollIntervalPerReplica           = 25 * time.Microsecond
+	minPollInterval, maxPollInterval = 100 * time.Millisecond, time.Second
 	// maxIdleDuration is how far the head stays behind while nothing is written.
 	maxIdleDuration = 250 * time.Millisecond
 	// checkpointInterval separates the advances of the protection, and the purges.
@@ -100,7 +100,7 @@ func (job *recorder) recordIntervals(ctx context.Context, transactions *txn.Clie
 			err = job.commitCheckpoint(ctx)
 		}
 		if err == nil && !hasBacklog {
-			pollInterval := max(minPollInterval, time.Duration(job.versions.GetRangeCount())*pollIntervalPerRange)
+			pollInterval := min(max(time.Duration(job.versions.CountReplicasPerStore())*pollIntervalPerReplica, minPollInterval), maxPollInterval)
 			err = concurrency.Sleep(ctx, driver.Runtime, startUptime+pollInterval-driver.Runtime.GetUptime())
 		}
 		if err = cmp.Or(err, ctx.Err()); err != nil {
