@@ -55,6 +55,11 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 		service.server.logger.Warn("an old disk has only a part of a former version of a table", "rename", outcome)
 		response.IncompleteTables = append(response.IncompleteTables, outcome+" (only under AS OF)")
 	}
+	if len(response.IncompleteTables) > 0 {
+		if err := leader.waitForIncompleteMarks(ctx); err != nil {
+			return nil, status.Error(codes.Unavailable, err.Error())
+		}
+	}
 	// This follows all waits, since a repeated request would not find these keyspaces.
 	isRewrittenByTableID, err := leader.orphanRewrittenKeyspaces(ctx, keyspaceIDs, knownByID)
 	if err != nil {
@@ -68,6 +73,16 @@ func (service service) AcceptOldDisk(ctx context.Context, request *pb.StoreName)
 		}
 	}
 	return leader.admitOldDisk(request.Name, diskSequence, response)
+}
+
+// waitForIncompleteMarks returns once every gateway knows the present marks, or reads them before it uses a result.
+func (leader *leader) waitForIncompleteMarks(ctx context.Context) error {
+	revision, err := leader.catalog.GetLastMarkRevision(ctx)
+	if err != nil {
+		return err
+	}
+	firstUptime, _ := leader.markUptimes.LoadOrStore(revision, leader.runtime.GetUptime())
+	return concurrency.Sleep(ctx, leader.runtime, firstUptime.(time.Duration)+catalog.IncompleteMarkDelay-leader.runtime.GetUptime())
 }
 
 // acceptanceRetention is how long a leader answers a repeated AcceptOldDisk whose response may have been lost.

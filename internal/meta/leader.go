@@ -63,6 +63,8 @@ type leader struct {
 	rewrittenReportUptimes sync.Map
 	// incompleteTableNames maps a table id to its qualified name before renameIncompleteTable.
 	incompleteTableNames sync.Map
+	// markUptimes maps a result of GetLastMarkRevision to the uptime at which this leader first read it.
+	markUptimes sync.Map
 	// diskAcceptances maps the name of a store to its last diskAcceptance.
 	diskAcceptances  sync.Map
 	initialKeyspaces initialKeyspaces

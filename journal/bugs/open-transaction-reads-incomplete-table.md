@@ -41,3 +41,5 @@ The [rename of a former version](old-disk-serves-half-filled-past-table.md) now 
 Such a gateway cannot tell a partition from an outage of meta, so asking meta after the lease's end would make every open reader wait during an outage. The runbook's stop of all nodes ends its transactions.
 Examined by reading, and not built: a store listens only after its admission, so a gateway could ask meta only if it has opened a connection to a store since its last answer from meta.
 That would have to cover every transport and relay, and a reader would still wait during an outage whenever it needs a new connection.
+
+**Later.** [A bound on the age of the marks](../incomplete-marks.md) has closed that gap.

@@ -108,21 +108,3 @@ func MakeIncompleteName(tableID uint64) string { return fmt.Sprint("incomplete_"
 func (table Table) HasNamePrefix(prefix string) bool {
 	return strings.HasPrefix(table.Name+"_", prefix+"_")
 }
-
-// CheckCompleteness precedes and follows reads, since a transaction keeps its version after the end of the lease. It fails with
-// ErrSchemaChanged if the rows have been marked as incomplete since that version. It makes no request, so it lags as the watch does.
-func (lease *Lease) CheckCompleteness() error {
-	manager, held := lease.manager, lease.Table
-	if !manager.HasIncompleteKeyspaces() {
-		return nil
-	}
-	if mark := manager.mirror.Get(makeIncompleteKey(held.KeyspaceId)); mark.ModRevision > held.Revision {
-		return fmt.Errorf("%w: table %s has lost rows, and was renamed to %s", ErrSchemaChanged, held.GetQualifiedName(), mark.Value)
-	}
-	return nil
-}
-
-// HasIncompleteKeyspaces reports whether CheckCompleteness can fail for any lease.
-func (manager *LeaseManager) HasIncompleteKeyspaces() bool {
-	return manager.hasIncompleteKeyspaces.Load()
-}

@@ -1,11 +1,16 @@
 package catalog
 
 import (
+	"context"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/platform/concurrency"
 )
 
 func TestForcedRenameFailsOlderReadersWithoutRequest(t *testing.T) {
@@ -16,19 +21,52 @@ func TestForcedRenameFailsOlderReadersWithoutRequest(t *testing.T) {
 		fixture.publishNext(fixture.orders)
 		time.Sleep(2 * DefaultLeaseTTL)
 		requestCount := store.requestCount.Load()
-		require.NoError(t, older.CheckCompleteness())
+		require.NoError(t, older.CheckCompleteness(fixture.ctx))
 		require.Equal(t, requestCount, store.requestCount.Load())
 
 		name := MakeIncompleteName(fixture.orders.TableId)
 		require.NoError(t, fixture.ForceRename(fixture.ctx, []Table{fixture.readOrders()}, name))
-		synctest.Wait()
-		require.ErrorIs(t, older.CheckCompleteness(), ErrSchemaChanged)
+		time.Sleep(IncompleteMarkDelay)
+		require.ErrorIs(t, older.CheckCompleteness(fixture.ctx), ErrSchemaChanged)
 		newer := fixture.acquireLease(manager, name)
 		defer newer.Release()
 		require.NoError(t, fixture.DropTable(fixture.ctx, "shop", name))
 		synctest.Wait()
-		require.ErrorIs(t, older.CheckCompleteness(), ErrSchemaChanged)
-		require.NoError(t, newer.CheckCompleteness())
+		require.ErrorIs(t, older.CheckCompleteness(fixture.ctx), ErrSchemaChanged)
+		require.NoError(t, newer.CheckCompleteness(fixture.ctx))
+	})
+}
+
+// unreachableStore fails each List while isCut is set.
+type unreachableStore struct {
+	metakv.Store
+	isCut atomic.Bool
+}
+
+func (store *unreachableStore) List(ctx context.Context, prefix string) ([]metakv.Entry, int64, error) {
+	if store.isCut.Load() {
+		return nil, 0, errInjected
+	}
+	return store.Store.List(ctx, prefix)
+}
+
+func TestIsolatedReaderFailsAfterIncompleteMarkDelay(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		store := &unreachableStore{Store: &faultyStore{Store: fixture.faulty.Store, isWatchStalled: true}}
+		manager := NewLeaseManager(New(concurrency.System, store, fixture.cluster), 0)
+		go manager.Run(fixture.ctx)
+		synctest.Wait()
+		lease := fixture.acquireLease(manager, "orders")
+		defer lease.Release()
+		store.isCut.Store(true)
+		require.NoError(t, lease.CheckCompleteness(fixture.ctx), "a short outage")
+
+		require.NoError(t, fixture.ForceRename(fixture.ctx, []Table{fixture.readOrders()}, MakeIncompleteName(fixture.orders.TableId)))
+		time.Sleep(IncompleteMarkDelay)
+		require.True(t, manager.MayHaveIncompleteKeyspaces())
+		require.ErrorIs(t, lease.CheckCompleteness(fixture.ctx), errInjected)
+		store.isCut.Store(false)
+		require.ErrorIs(t, lease.CheckCompleteness(fixture.ctx), ErrSchemaChanged)
 	})
 }
 

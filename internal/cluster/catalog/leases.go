@@ -162,8 +162,8 @@ type LeaseManager struct {
 	mirror  *metakv.Mirror
 	// hasWriteDelays is set while writeDelays is not empty.
 	hasWriteDelays atomic.Bool
-	// hasIncompleteKeyspaces is set once mirror has a key under incompletePrefix.
-	hasIncompleteKeyspaces atomic.Bool
+	// markSnapshot is nil before the first readMarks.
+	markSnapshot atomic.Pointer[markSnapshot]
 	// roundTrip is the time.Duration that the timestamp of the last renewal took.
 	roundTrip atomic.Int64
 
@@ -201,6 +201,10 @@ func (manager *LeaseManager) Run(ctx context.Context) {
 	group, _ := concurrency.NewGroup(ctx, runtime, 0)
 	group.Go(func() error {
 		manager.mirror.Run(ctx)
+		return nil
+	})
+	group.Go(func() error {
+		manager.refreshMarks(ctx)
 		return nil
 	})
 	group.Go(func() error {
@@ -462,8 +466,6 @@ func (manager *LeaseManager) handleChanges(changes []metakv.Entry) {
 	for _, entry := range changes {
 		if changesByKey[entry.Key] = entry; strings.HasPrefix(entry.Key, writeDelayPrefix) {
 			manager.updateWriteDelay(entry)
-		} else if strings.HasPrefix(entry.Key, incompletePrefix) {
-			manager.hasIncompleteKeyspaces.Store(true)
 		}
 	}
 	for _, lease := range manager.listLeases() {

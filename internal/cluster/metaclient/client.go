@@ -30,6 +30,8 @@ const (
 	attemptTimeout = 1500 * time.Millisecond
 	// operatorTimeout bounds one attempt of an operator's request, which may read the whole directory.
 	operatorTimeout = 10 * time.Second
+	// oldDiskTimeout also covers the wait until all gateways know of an incomplete table.
+	oldDiskTimeout = 3 * operatorTimeout
 )
 
 // Client is safe for concurrent use.
@@ -198,7 +200,7 @@ func (client *Client) RemoveStore(ctx context.Context, request *pb.RemoveStoreRe
 
 // AcceptOldDisk lets a store that is being refused for its old disk serve what that disk holds.
 func (client *Client) AcceptOldDisk(ctx context.Context, name string) (*pb.AcceptOldDiskResponse, error) {
-	return callLeader(ctx, client, operatorTimeout, pb.MetaClient.AcceptOldDisk, &pb.StoreName{Name: name})
+	return callLeader(ctx, client, oldDiskTimeout, pb.MetaClient.AcceptOldDisk, &pb.StoreName{Name: name})
 }
 
 // AcceptOldMeta admits the stores that are being refused because they have seen a later state of meta.

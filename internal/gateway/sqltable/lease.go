@@ -71,7 +71,7 @@ func (transaction *Transaction) getSchema(ctx context.Context, database, name st
 		return nil, err
 	}
 	if table != &added {
-		if err := table.reference.Lease.CheckCompleteness(); err != nil {
+		if err := table.reference.Lease.CheckCompleteness(ctx); err != nil {
 			return nil, err
 		}
 	}

@@ -34,7 +34,7 @@ func (schema *Schema) makeUnverifiedIndexError(key *accesspath.Key) error {
 
 // checkIndexRead follows each read through key, before its result is used.
 func (statement *Statement) checkIndexRead(ctx context.Context, schema *Schema, key *accesspath.Key) error {
-	if key.Encoder == nil && !statement.transaction.cluster.Leases.HasIncompleteKeyspaces() {
+	if key.Encoder == nil && !statement.transaction.cluster.Leases.MayHaveIncompleteKeyspaces() {
 		return nil
 	}
 	return checkLeasedRead(ctx, statement.findLease(schema), key)
@@ -45,7 +45,7 @@ func checkLeasedRead(ctx context.Context, lease *catalog.Lease, key *accesspath.
 	if lease == nil {
 		return nil
 	}
-	if err := lease.CheckCompleteness(); err != nil || key.Encoder == nil {
+	if err := lease.CheckCompleteness(ctx); err != nil || key.Encoder == nil {
 		return err
 	}
 	return lease.CheckIndexRead(ctx, key.Descriptor)
