@@ -31,6 +31,7 @@ const (
 type cascadeWrite struct {
 	// assignedCount is empty for a DELETE, and join for one table. An UPDATE assigns it to n, and changes the primary key.
 	assignedCount, join, condition, order string
+	hasListBesideSubquery                 bool
 }
 
 func (write cascadeWrite) formatStatement(condition string) string {
@@ -127,7 +128,7 @@ func (trial *foreignKeyTrial) makeGroupedList() string {
 }
 
 func (trial *foreignKeyTrial) makeCascadeCondition() string {
-	switch draw := trial.IntN(13); {
+	switch draw := trial.IntN(17); {
 	case draw < 3:
 		return trial.pickOptional(50, "NOT ") + "EXISTS (SELECT 1 FROM " + trial.makeCorrelatedRows() + ")"
 	case draw < 6:
@@ -140,6 +141,13 @@ func (trial *foreignKeyTrial) makeCascadeCondition() string {
 			"author FROM posts WHERE editor < 100 AND author > 0", "editor FROM posts WHERE editor > 0 AND SYSDATE() > '2020-01-01'") + ")"
 	case draw < 12:
 		return "users.id IN (" + trial.makeGroupedList() + ")"
+	case draw < 16:
+		return "users.id " + trial.pickText("IN", "IN", "NOT IN", "> ALL", "< ANY") + " (" + trial.pickText(
+			"SELECT MAX(author) FROM comments WHERE author > 0 GROUP BY post", "SELECT MIN(editor) FROM posts WHERE editor > 0 GROUP BY author HAVING COUNT(*) = 1",
+			"SELECT editor FROM posts WHERE editor > 0 GROUP BY editor", "SELECT MIN(author + 0) FROM comments",
+			"SELECT COALESCE(comments.author, 0) FROM posts LEFT JOIN comments ON post = posts.id AND editor > 3",
+			"SELECT author FROM posts WHERE author > 0 AND id IN (SELECT post FROM comments WHERE author > 3)",
+			"SELECT editor FROM posts p WHERE editor > 0 AND NOT EXISTS (SELECT 1 FROM comments WHERE post = p.id)") + ")"
 	}
 	return "inviter " + trial.pickText("IS NULL", "IS NOT NULL", "< 5")
 }
@@ -147,7 +155,10 @@ func (trial *foreignKeyTrial) makeCascadeCondition() string {
 func (trial *foreignKeyTrial) makeCascadeWrite() cascadeWrite {
 	write := cascadeWrite{condition: trial.makeCascadeCondition()}
 	if trial.isDrawn(40) {
-		write.condition = "(" + write.condition + trial.pickText(" AND ", " OR ") + trial.pickText("n = 1", "n > 1", trial.makeCascadeCondition()) + ")"
+		operator, other := trial.pickText(" AND ", " OR "), trial.pickText("n = 1", "n > 1", trial.makeCascadeCondition())
+		write.hasListBesideSubquery = strings.Contains(write.condition, "SELECT") && strings.Contains(other, "SELECT") &&
+			strings.HasPrefix(write.condition, "users.id ") != strings.HasPrefix(other, "users.id ")
+		write.condition = "(" + write.condition + operator + other + ")"
 	}
 	// A random value cannot be repeated, so it is accepted only in a conjunct that sees no cascade.
 	if write.condition += trial.pickOptional(10, " AND users.id > -RAND()"); trial.isDrawn(5) {
@@ -162,7 +173,8 @@ func (trial *foreignKeyTrial) makeCascadeWrite() cascadeWrite {
 		write.join, write.condition = "LEFT JOIN "+trial.pickText("comments", "posts", "threads")+" joined ON joined.author = users.id", "joined.author IS "+trial.pickOptional(50, "NOT ")+"NULL"
 	case draw == 2:
 		write.join = "JOIN posts joined ON joined.editor = users.id"
-	case draw == 3:
+	case draw == 3 && (!trial.deletesInvitedUsers() || !strings.Contains(write.condition, "inviter ")):
+		// MySQL may read that key and sort.
 		write.order = " ORDER BY id DESC LIMIT 100"
 	case draw == 4 && !trial.deletesInvitedUsers():
 		// After a sort, MySQL stops at a row that a cascade has deleted.
@@ -200,6 +212,10 @@ func (trial *foreignKeyTrial) compareCascadeWrite(write cascadeWrite) (outcome s
 			assert.Equal(trial, expected, actual, text)
 		}
 		return "equal"
+	}
+	if write.hasListBesideSubquery {
+		// MySQL may read the list first and the other condition for each row, which no statement below imitates.
+		return "rejected"
 	}
 	var serial, buffered []string
 	for index := range cascadeUserCount {

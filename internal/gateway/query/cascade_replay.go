@@ -4,9 +4,7 @@ package query
 // and a conjunct that selects those which the target's row sees. That conjunct reads only slots, so any plan may evaluate it.
 
 import (
-	"errors"
 	"fmt"
-	"math"
 	"slices"
 	"strings"
 
@@ -16,6 +14,7 @@ import (
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
 	"rangefill/internal/sqlengine/scalar"
+	"rangefill/internal/sqlengine/sqlmemory"
 )
 
 // replay is one such binding.
@@ -28,33 +27,22 @@ type replay struct {
 	targetSlots sql.ColSet
 	// isInRepeatedQuery is set within a subquery that MySQL can evaluate again for each row of the target.
 	isInRepeatedQuery bool
-	// omitsConjunct is set if WHERE has a volatile conjunct, whose results cannot be repeated, and for checkAddedMatches, which omits LIMIT.
+	// omitsConjunct is set if WHERE has a volatile conjunct, whose results cannot be repeated, or if the replay omits LIMIT.
 	omitsConjunct bool
 	// visibilityCount counts the references to tables that see cascades.
 	visibilityCount int
-	// expandsGroups is set if a grouped list is evaluated for each row of the target. cost is then limited.
-	expandsGroups bool
-	cost          int
-	// bindsFinalState is set while the conjuncts of a list that sees all cascades are added.
-	bindsFinalState bool
+	// stateIndex is the result of findRow for which the lists of bindList have their rows. If one of them sees a cascade,
+	// dependsOnState is set, and the replay matches only the rows with that result.
+	stateIndex                    int
+	isInFixedList, dependsOnState bool
+	// hasList is set if the statement has an IN, an ANY or an ALL. With materializesLists, an uncorrelated one sees no cascade.
+	hasList, materializesLists bool
+	// checksEveryRow is set if the plan may aggregate a group again for each row of the target.
+	checksEveryRow bool
+	// visitedCount counts the tests of visibility.
+	visitedCount int64
 	// assignedPosition is nil except during the assignments of a row, which may change its keys. It is the position before those.
 	assignedPosition *position
-}
-
-// A replay aggregates a whole group for each row of the target. Beyond maxGroupedReplayCost it evaluates the list once, as MySQL does by materialization.
-// Each row of a changed table costs 1, and each run of the subquery groupedRunCost.
-const (
-	maxGroupedReplayCost = 1_000_000
-	groupedRunCost       = 1000
-)
-
-var errReplayBudgetExceeded = errors.New("the replay of a grouped list has exceeded maxGroupedReplayCost")
-
-func (replay *replay) addCost(cost int) error {
-	if replay.cost += cost; replay.expandsGroups && replay.cost > maxGroupedReplayCost {
-		return errReplayBudgetExceeded
-	}
-	return nil
 }
 
 // bindFixedClock binds a SYSDATE of a replay as a constant.
@@ -65,6 +53,38 @@ func (binder *binder) bindFixedClock(syntax *ast.FuncExpr) sql.Expression {
 		values[text] = expression.NewLiteral(requireValue(clock.Eval(binder.ctx, nil)), clock.Type(binder.ctx))
 	}
 	return values[text]
+}
+
+// produceAllMatches is produceMatches for every stateIndex. That of replay is 0.
+func (replay *replay) produceAllMatches(ctx *sql.Context, plan *Plan, visit func(position, sql.Row) error) error {
+	watcher, err := replay.watcher, replay.produceMatches(ctx, plan, visit)
+	if err != nil || !replay.dependsOnState {
+		return err
+	}
+	if cost := replayBindingCost + plan.planner.countExaminedRows() + replay.visitedCount; cost*int64(len(watcher.rows)) > watcher.replayBudget {
+		return errReplayBudgetExceeded
+	}
+	for stateIndex := 1; stateIndex <= len(watcher.rows) && err == nil; stateIndex++ {
+		err = watcher.replayState(ctx, stateIndex, visit)
+	}
+	return err
+}
+
+// replayState releases the memory of its plan, since the statement may need thousands of them.
+func (watcher *cascadeWatcher) replayState(ctx *sql.Context, stateIndex int, visit func(position, sql.Row) error) error {
+	if session, hasAccount := ctx.Session.(sqlmemory.Session); hasAccount {
+		account := session.GetMemoryAccount()
+		defer func(previousBytes int64) { account.ReleaseBytes(max(account.GetUsedBytes()-previousBytes, 0)) }(account.GetUsedBytes())
+	}
+	replayed := &replay{watcher: watcher, histories: watcher.histories, stateIndex: stateIndex}
+	return replayed.produceMatches(ctx, bindPlan(ctx, watcher.environment, watcher.syntax, replayed), visit)
+}
+
+func (planner *planner) countExaminedRows() (rowCount int64) {
+	for access := planner.lastAccess; access != nil; access = access.previous {
+		rowCount += access.usage.examinedCount
+	}
+	return rowCount
 }
 
 // produceMatches calls visit with the position of each matched row, and the result of assignColumns. plan is bound with replay.
@@ -127,13 +147,22 @@ func (binder *binder) completeReplay(matches *block) {
 			checkError(errCascadeChangesResult)
 		}
 	}
-	if len(volatile) > 0 || replay.watcher.groupCheck == checkAddedMatches {
+	if len(volatile) > 0 || replay.watcher.hasArbitraryLimit() {
 		replay.omitsConjunct, matches.limit, matches.hasLimit = true, noLimit, false
+	}
+	if key, bound := replay.watcher.keys.primary[0], replay.watcher.lastRow.leadingValue; replay.watcher.hasArbitraryLimit() && types.IsInteger(key.value.Type(binder.ctx)) {
+		// This follows from mayAddRow, and keeps the replay from scanning the whole target.
+		operator := ast.LessEqualStr
+		if key.isDescending {
+			operator = ast.GreaterEqualStr
+		}
+		hoisted = binder.appendConjuncts(hoisted, &scope{block: matches, clause: whereClause},
+			makeComparison([]sql.Expression{key.value}, operator, []sql.Expression{expression.NewLiteral(bound, key.value.Type(binder.ctx))}))
 	}
 	matches.from.conjuncts = slices.Concat(matches.from.conjuncts, hoisted, []*predicate{newReplayPredicate(replay.targetSlots, func(ctx *sql.Context, row sql.Row) (bool, error) {
 		encoded, err := replay.watcher.keys.encodePosition(ctx, row)
-		_, isRecorded := replay.watcher.findRow(encoded)
-		return isRecorded || replay.watcher.mayAddRow(encoded), err
+		index, isRecorded := replay.watcher.findRow(encoded)
+		return (isRecorded || replay.watcher.mayAddRow(encoded)) && (!replay.dependsOnState || index == replay.stateIndex), err
 	})})
 }
 
@@ -145,6 +174,10 @@ func (replay *replay) readsCascadedValue(conjunct *predicate) bool {
 // isReplaying reports whether the subquery at depth, or the statement itself at 0, may be evaluated for each row of the target.
 func (binder *binder) isReplaying(depth int) bool {
 	return binder.replay != nil && binder.replay.target != nil && (depth == 0 && binder.derivedTableDepth == 0 || binder.replay.isInRepeatedQuery)
+}
+
+func (binder *binder) isReplayingLists() bool {
+	return binder.isReplaying(binder.subqueryDepth) && !binder.replay.materializesLists
 }
 
 // bindRepeatedQuery returns the result of bind, a subquery. In a replay, a correlated one sees the cascades.
@@ -186,7 +219,11 @@ func (binder *binder) addQueryVisibility(query *boundQuery) (readsTarget bool) {
 // addListVisibility lets an uncorrelated IN see the cascades, since MySQL can turn it into a join or into EXISTS. The subquery still runs once.
 func (binder *binder) addListVisibility(list *membership) {
 	body, isBlock := list.body.(*block)
-	if !binder.isReplaying(binder.subqueryDepth) || !isBlock || !body.isSelectProjectJoin() || !list.outerSlots.Empty() {
+	if !binder.isReplayingLists() || !isBlock || list.seesCascades || !list.outerSlots.Empty() {
+		return
+	}
+	if binder.replay.isInFixedList {
+		binder.addQueryVisibility(list.boundQuery)
 		return
 	}
 	list.visibility = binder.addVisibility(&body.from, false)
@@ -197,20 +234,49 @@ func (binder *binder) addListVisibility(list *membership) {
 	}
 }
 
-// expandReplayedList returns nil, or for a replay an equivalent of left IN list whose subqueries see the cascades. It expands DISTINCT, a UNION, and a list that selects a key of GROUP BY in a conjunct or, unless isNegated, elsewhere in WHERE.
-func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator string, list *ast.Subquery, isConjunct, isNegated bool) ast.Expr {
-	if operator != ast.EqualStr || !binder.isReplaying(binder.subqueryDepth) {
+// bindList binds the subquery of IN, ANY or ALL. MySQL can evaluate it again for each row of the target. So in a replay,
+// an uncorrelated one that addListVisibility cannot filter sees the cascades of stateIndex rows.
+func (binder *binder) bindList(names *scope, syntax *ast.Subquery, operator string) *subquery {
+	list, replay := binder.bindSubquery(names, syntax, 0), binder.replay
+	if !binder.isReplayingLists() || !list.outerSlots.Empty() {
+		return list
+	}
+	replay.hasList = true
+	if body, isBlock := list.body.(*block); isBlock && operator == ast.EqualStr && body.isSelectProjectJoin() && !body.from.hasOuterJoin() && !list.hasNestedSubquery {
+		return list
+	}
+	wasInRepeatedQuery, wasInFixedList := replay.isInRepeatedQuery, replay.isInFixedList
+	if replay.isInRepeatedQuery, replay.isInFixedList = true, true; !wasInFixedList {
+		// Only now is it known that the nested subqueries are repeated.
+		list = binder.bindSubquery(names, syntax, 0)
+	}
+	binder.addQueryVisibility(list.boundQuery)
+	replay.isInRepeatedQuery, replay.isInFixedList, list.seesCascades = wasInRepeatedQuery, wasInFixedList, true
+	return list
+}
+
+// hasOuterJoin includes the merged views of group.
+func (group *joinGroup) hasOuterJoin() bool {
+	return slices.ContainsFunc(group.sources, func(member *source) bool {
+		return member.group != nil || member.isMerged && member.derived.body.(*block).from.hasOuterJoin()
+	})
+}
+
+// expandReplayedList returns nil, or for a replay an equivalent of left IN list that needs no run for each stateIndex.
+// It expands DISTINCT, a UNION, and in a conjunct a list that selects a key of GROUP BY.
+func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator string, list *ast.Subquery, isConjunct bool) ast.Expr {
+	if operator != ast.EqualStr || !binder.isReplayingLists() {
 		return nil
 	}
 	makeTest := func(query ast.SelectStatement) ast.Expr {
-		if expanded := binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query}, isConjunct, isNegated); expanded != nil {
+		if expanded := binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query}, isConjunct); expanded != nil {
 			return expanded
 		}
 		return &ast.ComparisonExpr{Left: left, Operator: ast.InStr, Right: &ast.Subquery{Select: query}}
 	}
 	switch query := list.Select.(type) {
 	case *ast.ParenSelect:
-		return binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query.Select}, isConjunct, isNegated)
+		return binder.expandReplayedList(names, left, operator, &ast.Subquery{Select: query.Select}, isConjunct)
 	case *ast.SetOp:
 		if strings.HasPrefix(query.Type, ast.UnionStr) && query.Limit == nil {
 			if first, second := addCommonTables(query.Left, query.With), addCommonTables(query.Right, query.With); first != nil && second != nil {
@@ -223,7 +289,7 @@ func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator s
 			duplicated.QueryOpts.Distinct = false
 			return makeTest(&duplicated)
 		}
-		if key := findSelectedGroupKey(query); key != nil && (isConjunct || !isNegated && names.clause == whereClause) && !binder.replay.watcher.materializesGroups {
+		if key := findSelectedGroupKey(query); key != nil && isConjunct {
 			// The ungrouped list keeps the target from being scanned.
 			ungrouped, matching := *query, *query
 			ungrouped.GroupBy, ungrouped.Having, ungrouped.OrderBy = nil, nil, nil
@@ -231,17 +297,8 @@ func (binder *binder) expandReplayedList(names *scope, left ast.Expr, operator s
 			if query.Where != nil {
 				condition = &ast.AndExpr{Left: query.Where.Expr, Right: condition}
 			}
-			matching.Where = ast.NewWhere(ast.WhereStr, condition)
-			replay := binder.replay
-			replay.expandsGroups = true
-			addRunCost := &replayCondition{replay.targetSlots, func(*sql.Context, sql.Row) (bool, error) { return true, replay.addCost(groupedRunCost) }}
-			isListed := &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.AndExpr{Left: InjectExpression(addRunCost), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}}
-			if isConjunct {
-				return isListed
-			}
-			// EXISTS is never NULL, so the list as written decides between NULL and FALSE.
-			isUnknown := &ast.IsExpr{Operator: ast.IsNullStr, Expr: InjectExpression(binder.bindAny(names, left, operator, list, false, false))}
-			return &ast.OrExpr{Left: isListed, Right: &ast.AndExpr{Left: isUnknown, Right: &ast.NullVal{}}}
+			matching.Where, binder.replay.checksEveryRow = ast.NewWhere(ast.WhereStr, condition), true
+			return &ast.AndExpr{Left: makeTest(&ungrouped), Right: &ast.ExistsExpr{Subquery: &ast.Subquery{Select: &matching}}}
 		}
 	}
 	return nil
@@ -327,8 +384,8 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 	}
 	replay.visibilityCount++
 	primaryKeys, versionSlot := makePrimaryKeys(binder.ctx, table), slot(0)
-	slots, seesFinalState := findKeySlots(primaryKeys), replay.bindsFinalState
-	if !seesFinalState {
+	slots, isFixed := findKeySlots(primaryKeys), replay.isInFixedList
+	if replay.dependsOnState = replay.dependsOnState || isFixed; !isFixed {
 		slots.UnionWith(replay.targetSlots)
 	}
 	if len(history.addedVersions) > 0 {
@@ -337,8 +394,8 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 		slots.Add(versionSlot)
 	}
 	return append(conjuncts, newReplayPredicate(slots, func(ctx *sql.Context, row sql.Row) (bool, error) {
-		if err := replay.addCost(1); err != nil {
-			return false, err
+		if replay.visitedCount++; replay.checksEveryRow && replay.visitedCount > replay.watcher.replayBudget {
+			return false, errReplayBudgetExceeded
 		}
 		version, isAdded := row[versionSlot].(*rowVersion)
 		if !isAdded {
@@ -347,12 +404,12 @@ func (binder *binder) appendTableVisibility(conjuncts []*predicate, table *sourc
 				return true, err
 			}
 		}
-		if seesFinalState {
-			return version.lastIndex == math.MaxInt, nil
+		if isFixed {
+			return version.isVisible(replay.stateIndex), nil
 		}
 		encoded, err := replay.findPosition(ctx, row)
 		index, _ := replay.watcher.findRow(encoded)
-		return version.firstIndex <= index && index <= version.lastIndex, err
+		return version.isVisible(index), err
 	}))
 }
 

@@ -36,6 +36,10 @@ type rowVersion struct {
 	values                sql.Row
 }
 
+func (version *rowVersion) isVisible(index int) bool {
+	return version.firstIndex <= index && index <= version.lastIndex
+}
+
 // encodeValues returns the keys of a row of table. values is indexed by column.
 func encodeValues(ctx *sql.Context, keys []sortKey, table *source, values sql.Row) (string, error) {
 	encoded, _, err := appendKeys(ctx, nil, keys, append(make(sql.Row, table.columns[0].slot), values...))

@@ -2,7 +2,8 @@ package query
 
 // A statement does not read its own cascades. MySQL does, under each plan that changes a row before it reads the next.
 // So an UPDATE or a DELETE whose cascades have changed what it reads is replayed without effect: each row of the target then
-// sees the cascades of the rows before it. If the replay has the same result, MySQL's plans agree on it. Otherwise the statement fails.
+// sees the cascades of the rows before it. If the replay has the same result, MySQL's plans agree on it. Otherwise the statement fails,
+// as it does if the replay would take too long.
 
 import (
 	"bytes"
@@ -24,6 +25,16 @@ import (
 
 var errCascadeChangesResult = sqlerror.NewNotSupported("a write whose cascade for one row changes whether or how it writes another; select the rows first, and write them by their primary key")
 
+var errReplayBudgetExceeded = sqlerror.NewNotSupported("a write of this many rows whose cascades may change its subquery; write the subquery as (SELECT * FROM (subquery) AS listed), which is read once")
+
+// The replays of a statement may read baseReplayBudget rows, and replayBudgetFactor times as many as the statement has.
+// Each binding counts as replayBindingCost rows.
+const (
+	baseReplayBudget   = 4_000_000
+	replayBudgetFactor = 16
+	replayBindingCost  = 500
+)
+
 // cascadeWatcher records the rows that a write matches, and their cascades into the tables that it reads. Its plan runs once.
 type cascadeWatcher struct {
 	environment Environment
@@ -44,12 +55,10 @@ type cascadeWatcher struct {
 	// changedTargetSlots are the columns of the target that a cascade has changed.
 	changedTargetSlots sql.ColSet
 	needsReplay        bool
-	// materializesGroups is set once a replay has exceeded maxGroupedReplayCost.
-	materializesGroups bool
-	// hasRepeatedList is set by bindList, and checksFinalLists once a replay with such a list has exceeded that cost.
-	hasRepeatedList, checksFinalLists bool
-	// groupCheck is the pass of recheckGroups.
-	groupCheck groupCheck
+	// lastRow is the one of rows with the greatest primary key.
+	lastRow matchedRow
+	// replayBudget is the number of rows that the replays may read.
+	replayBudget int64
 	// clockValues maps the text of each SYSDATE to its value in all replays.
 	clockValues map[string]sql.Expression
 	memory      sqlmemory.Reservation
@@ -60,6 +69,8 @@ type matchedRow struct {
 	position
 	// values are the result of assignColumns.
 	values sql.Row
+	// leadingValue is that of the first column of the primary key.
+	leadingValue any
 	// isSkipped is set if an UPDATE has not changed the row. IGNORE may have undone its cascades.
 	isSkipped bool
 }
@@ -200,7 +211,7 @@ func (watcher *cascadeWatcher) runWrite(ctx *sql.Context, plan *Plan) (result ty
 	}
 	if err == nil && watcher.needsReplay {
 		defer restoreWarnings(ctx, ctx.Warnings())
-		err = watcher.checkReplay(ctx)
+		err = watcher.checkReplay(ctx, plan.planner.countExaminedRows())
 	}
 	return result, err
 }
@@ -221,7 +232,10 @@ func (watcher *cascadeWatcher) recordRow(ctx *sql.Context, row, values sql.Row) 
 	if err != nil {
 		return err
 	}
-	matched := matchedRow{position: encoded, values: values}
+	matched := matchedRow{position: encoded, values: values, leadingValue: row[getFieldSlot(watcher.keys.primary[0].value)]}
+	if bytes.Compare(encoded.primary, watcher.lastRow.primary) > 0 {
+		watcher.lastRow = matched
+	}
 	watcher.rowIndexes[string(encoded.primary)], watcher.rows = len(watcher.rows), append(watcher.rows, matched)
 	return watcher.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(matched.values)+sqlmemory.EntryBytes+int64(len(encoded.order)+2*len(encoded.primary)))
 }
@@ -307,33 +321,26 @@ func (watcher *cascadeWatcher) recordCascade(ctx *sql.Context, cascade sqltable.
 }
 
 // checkReplay fails unless the replay matches the recorded rows, with their values.
-func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context) error {
+func (watcher *cascadeWatcher) checkReplay(ctx *sql.Context, examinedCount int64) error {
 	for _, history := range watcher.histories {
 		history.buildVersions(watcher)
 	}
-	err := watcher.compareReplay(ctx)
-	if errors.Is(err, errReplayBudgetExceeded) && watcher.hasRepeatedList {
-		watcher.checksFinalLists = true
-		err = watcher.compareReplay(ctx)
+	watcher.replayBudget = baseReplayBudget + replayBudgetFactor*examinedCount
+	replayed := &replay{watcher: watcher, histories: watcher.histories}
+	if err := watcher.compareReplay(ctx, replayed); err != nil || !replayed.hasList {
+		return err
 	}
-	if errors.Is(err, errReplayBudgetExceeded) {
-		watcher.materializesGroups, watcher.checksFinalLists = true, true
-		err = watcher.compareReplay(ctx)
-	}
-	if errors.Is(err, errCascadeChangesResult) && watcher.checksFinalLists {
-		err = watcher.recheckGroups(ctx)
-	}
-	return err
+	// MySQL can also read the lists first, and the other subqueries for each row.
+	return watcher.compareReplay(ctx, &replay{watcher: watcher, histories: watcher.histories, materializesLists: true})
 }
 
-func (watcher *cascadeWatcher) compareReplay(ctx *sql.Context) error {
+func (watcher *cascadeWatcher) compareReplay(ctx *sql.Context, replayed *replay) error {
 	isMatched, addedKeys := make([]bool, len(watcher.rows)), map[string]bool{}
-	replayed := &replay{watcher: watcher, histories: watcher.histories}
 	plan := bindPlan(ctx, watcher.environment, watcher.syntax, replayed)
 	if replayed.visibilityCount == 0 {
 		return nil
 	}
-	err := replayed.produceMatches(ctx, plan, func(encoded position, values sql.Row) error {
+	err := replayed.produceAllMatches(ctx, plan, func(encoded position, values sql.Row) error {
 		switch index, isRecorded := watcher.findRow(encoded); {
 		case !isRecorded && replayed.omitsConjunct:
 			addedKeys[string(encoded.primary)] = true
@@ -352,11 +359,11 @@ func (watcher *cascadeWatcher) compareReplay(ctx *sql.Context) error {
 			return nil
 		})
 	}
-	if err == nil && (len(addedKeys) > 0 || watcher.groupCheck != checkAddedMatches && slices.Contains(isMatched, false)) {
+	if err == nil && (len(addedKeys) > 0 || slices.Contains(isMatched, false)) {
 		err = errCascadeChangesResult
 	}
 	if errors.Is(err, errCascadeChangesResult) && len(watcher.clockValues) > 0 {
-		return watcher.compareAtFixedClock(ctx)
+		return watcher.compareAtFixedClock(ctx, replayed.materializesLists)
 	}
 	return err
 }
@@ -367,14 +374,14 @@ func (watcher *cascadeWatcher) replayWithoutCascades(ctx *sql.Context, visit fun
 }
 
 // compareAtFixedClock fails unless the replays with and without the cascades agree. SYSDATE has had other values for the recorded rows.
-func (watcher *cascadeWatcher) compareAtFixedClock(ctx *sql.Context) error {
+func (watcher *cascadeWatcher) compareAtFixedClock(ctx *sql.Context, materializesLists bool) error {
 	expectedValues, matchedKeys := map[string]sql.Row{}, map[string]bool{}
 	err := watcher.replayWithoutCascades(ctx, func(encoded position, values sql.Row) error {
 		expectedValues[string(encoded.primary)] = values
 		return watcher.memory.AddBytes(ctx, sqlmemory.EstimateRowBytes(values)+2*(sqlmemory.EntryBytes+int64(len(encoded.primary))))
 	})
-	if replayed := (&replay{watcher: watcher, histories: watcher.histories}); err == nil {
-		err = replayed.produceMatches(ctx, bindPlan(ctx, watcher.environment, watcher.syntax, replayed), func(encoded position, values sql.Row) error {
+	if replayed := (&replay{watcher: watcher, histories: watcher.histories, materializesLists: materializesLists}); err == nil {
+		err = replayed.produceAllMatches(ctx, bindPlan(ctx, watcher.environment, watcher.syntax, replayed), func(encoded position, values sql.Row) error {
 			if expected, isExpected := expectedValues[string(encoded.primary)]; !isExpected || !reflect.DeepEqual(values, expected) {
 				return errCascadeChangesResult
 			}
@@ -399,11 +406,19 @@ func (watcher *cascadeWatcher) findRow(encoded position) (index int, isRecorded 
 	return index, false
 }
 
+func (watcher *cascadeWatcher) hasReachedLimit() bool {
+	return watcher.matches.hasLimit && int64(len(watcher.rows)) >= watcher.matches.limit
+}
+
+// hasArbitraryLimit reports whether a LIMIT without ORDER BY has ended the statement. MySQL may then have read the target by its primary key.
+func (watcher *cascadeWatcher) hasArbitraryLimit() bool {
+	return watcher.hasReachedLimit() && len(watcher.matches.order) == 0 && !watcher.keys.isSorted
+}
+
 // mayAddRow reports whether MySQL evaluates WHERE between its writes for a row at encoded that the statement has not matched.
 func (watcher *cascadeWatcher) mayAddRow(encoded position) bool {
-	hasReachedLimit := watcher.matches.hasLimit && int64(len(watcher.rows)) >= watcher.matches.limit
-	if hasReachedLimit && watcher.groupCheck == checkAddedMatches && len(watcher.matches.order) == 0 && !watcher.keys.isSorted {
-		return bytes.Compare(encoded.primary, watcher.rows[len(watcher.rows)-1].primary) < 0
+	if watcher.hasArbitraryLimit() {
+		return bytes.Compare(encoded.primary, watcher.lastRow.primary) < 0
 	}
-	return !watcher.keys.isSorted && (!hasReachedLimit || bytes.Compare(encoded.order, watcher.rows[len(watcher.rows)-1].order) < 0)
+	return !watcher.keys.isSorted && (!watcher.hasReachedLimit() || bytes.Compare(encoded.order, watcher.rows[len(watcher.rows)-1].order) < 0)
 }

@@ -67,7 +67,7 @@ func (planner *planner) convertSubqueries(group *joinGroup) {
 		case *absence:
 			inner, kind = test.subquery, antiJoin
 		case *membership:
-			if inner, equalities = test.subquery, test.equalities; test.comparesQuotients || test.repeated != nil {
+			if inner, equalities = test.subquery, test.equalities; test.comparesQuotients {
 				return false
 			}
 		default:

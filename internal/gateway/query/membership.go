@@ -61,10 +61,10 @@ func (binder *binder) bindSubqueryComparison(names *scope, syntax *ast.Compariso
 	isNegated := syntax.Operator == ast.NotInStr || quantifier == sqlparse.AllFunction
 	isConjunct := binder.conjunct == ast.Expr(syntax) && !isNegated
 	var test sql.Expression
-	if expanded := binder.expandReplayedList(names, syntax.Left, operator, inner, isConjunct, isNegated); expanded != nil {
+	if expanded := binder.expandReplayedList(names, syntax.Left, operator, inner, isConjunct); expanded != nil {
 		test = binder.bindExpression(names, expanded)
 	} else {
-		test = binder.bindAny(names, syntax.Left, operator, inner, isConjunct, isNegated)
+		test = binder.bindAny(names, syntax.Left, operator, inner, isConjunct)
 	}
 	if list, isMembership := test.(*membership); isMembership && !isConjunct {
 		list.checkNullAwareLookup(binder)
@@ -91,17 +91,13 @@ type anyComparison struct {
 	visibility []*predicate
 }
 
-func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery, isConjunct, isNegated bool) sql.Expression {
+func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, syntax *ast.Subquery, isConjunct bool) sql.Expression {
 	binder.quantifierCount++
 	quantifierCount := binder.quantifierCount
-	test := anyComparison{left: removeReturnedDigits(binder.bindRow(names, left, anyLength))}
+	test := anyComparison{left: binder.bindRow(names, left, anyLength)}
 	isNested := binder.quantifierCount > quantifierCount
 	binder.recordJoinableSubquery(operator == ast.EqualStr)
-	if operator == ast.EqualStr || operator == ast.NotEqualStr {
-		test.subquery = binder.bindList(names, &test, syntax, isConjunct && operator == ast.EqualStr, isNegated)
-	} else {
-		test.subquery = binder.bindSubquery(names, syntax, 0)
-	}
+	test.subquery = binder.bindList(names, syntax, operator)
 	if len(test.outputs) != len(test.left) {
 		checkError(sqlerror.OperandColumns.New("Operand should contain %d column(s)", len(test.left)))
 	}

@@ -32,8 +32,8 @@ type subquery struct {
 	inputSlots slotList
 	// tableCaches hold the rows of the derived tables whose cacheOwner is this subquery.
 	tableCaches []*hashLookup
-	// repeated is nil except for some lists of a replay.
-	repeated *repeatedList
+	// hasNestedSubquery is set if it contains another one. seesCascades is set by bindList.
+	hasNestedSubquery, seesCascades bool
 
 	// inputs is nil unless rows is the result for those values of inputSlots.
 	inputs sql.Row
@@ -42,13 +42,13 @@ type subquery struct {
 }
 
 func (binder *binder) bindSubquery(names *scope, syntax *ast.Subquery, rowLimit int64) *subquery {
-	firstTableIndex, tableCount := len(binder.correlatedVolatileTables), len(binder.tables)
+	firstTableIndex, tableCount, subqueryCount := len(binder.correlatedVolatileTables), len(binder.tables), len(binder.subqueries)
 	created := &subquery{planner: binder.planner, rowLimit: rowLimit}
 	binder.recordJoinableSubquery(rowLimit == existenceRowLimit)
 	binder.subqueryDepth++
 	created.boundQuery = binder.bindRepeatedQuery(func() *boundQuery { return binder.bindNestedQuery(names, names.commonTable, syntax.Select) })
 	binder.subqueryDepth--
-	created.tables = slices.Clip(binder.tables[tableCount:])
+	created.tables, created.hasNestedSubquery = slices.Clip(binder.tables[tableCount:]), len(binder.subqueries) > subqueryCount
 	binder.markReevaluatedTables(created.boundQuery, true)
 	for _, table := range binder.correlatedVolatileTables[firstTableIndex:] {
 		if table.dependencies.SubsetOf(created.outerSlots) {
@@ -88,11 +88,6 @@ func (subquery *subquery) getRoot() operator {
 
 // refreshRows runs the subquery unless its rows are those for the outer slots of row.
 func (subquery *subquery) refreshRows(ctx *sql.Context, row sql.Row) (hasRun bool, err error) {
-	if subquery.repeated != nil {
-		if err := subquery.discardStaleRows(ctx, row); err != nil {
-			return false, err
-		}
-	}
 	if subquery.inputs != nil && subquery.repeatedCallCount == 0 && slices.EqualFunc(subquery.inputSlots, subquery.inputs, func(input slot, value any) bool {
 		return reflect.DeepEqual(row[input], value)
 	}) {

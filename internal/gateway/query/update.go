@@ -11,8 +11,6 @@ import (
 	"github.com/dolthub/vitess/go/sqltypes"
 	ast "github.com/dolthub/vitess/go/vt/sqlparser"
 
-	"rangefill/internal/encoding/rowcodec"
-	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/sqltable"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -329,10 +327,9 @@ func (binder *binder) bindUpdate(syntax *ast.Update) (*boundQuery, *update) {
 	}
 	binder.replay.finishAssignments()
 	matches := binder.bindMatches(names, bound.targets, &ast.Select{Where: syntax.Where, OrderBy: syntax.OrderBy, Limit: syntax.Limit})
-	if !rereadSlots.Empty() && binder.hasJoinableSubquery && binder.replay == nil && len(syntax.OrderBy) == 0 && syntax.Limit == nil &&
-		changesScannedKey(binder.ctx, names.block, bound.targets[0].source, assignedSlots, rereadSlots) {
-		// MySQL runs this as an UPDATE of a join, which computes all values from the old row if it changes the key that it scans.
-		checkError(sqlerror.NewNotSupported("an UPDATE with IN or EXISTS that changes a key, and whose assignment reads a column that an earlier one sets; move it before that one, and repeat that expression if it needs the new value"))
+	if !rereadSlots.Empty() && binder.hasJoinableSubquery && binder.replay == nil && len(syntax.OrderBy) == 0 && syntax.Limit == nil && !matchesOneRow(names.block, bound.targets[0].source) {
+		// MySQL runs this as an UPDATE of a join, whose plan decides whether it reads the old or the new value.
+		checkError(sqlerror.NewNotSupported("an UPDATE with IN or EXISTS whose assignment reads a column that an earlier one sets; add ORDER BY to read the new value, or move it before that one to read the old"))
 	}
 	return matches, bound
 }
@@ -341,17 +338,6 @@ func (binder *binder) recordJoinableSubquery(isJoinable bool) {
 	if isJoinable && binder.subqueryDepth == 0 && binder.derivedTableDepth == 0 {
 		binder.hasJoinableSubquery = true
 	}
-}
-
-// changesScannedKey reports whether an UPDATE of possibly several rows assigns the primary key, or rereads a column of a key whose first column WHERE equates with a constant.
-func changesScannedKey(ctx *sql.Context, matches *block, table *source, assignedSlots, rereadSlots sql.ColSet) bool {
-	if matchesOneRow(matches, table) {
-		return false
-	}
-	return findKeySlots(makePrimaryKeys(ctx, table)).Intersects(assignedSlots) || slices.ContainsFunc(table.table.GetSchema().GetDeclaredKeys(), func(key *accesspath.Key) bool {
-		return findConstantSlots(matches, table).Contains(table.getPartSlot(key.Parts[0])) &&
-			slices.ContainsFunc(key.Parts, func(part *rowcodec.KeyPart) bool { return rereadSlots.Contains(table.getPartSlot(part)) })
-	})
 }
 
 func (update *update) getFirstTarget() *target { return update.targets[0] }

@@ -132,7 +132,7 @@ SELECT id, inviter FROM members ORDER BY id => 3,NULL | 5,NULL | 102,NULL
 INSERT INTO messages VALUES (5, 7)
 DELETE FROM members WHERE NOT (n IN (SELECT receiver FROM messages GROUP BY receiver)) OR id = 9
 SELECT id FROM members ORDER BY id => 3 | 102
--- With ORDER BY or LIMIT, MySQL evaluates each list again for each row.
+-- MySQL can evaluate each list again for each row.
 CREATE TABLE accounts (id INT PRIMARY KEY)
 CREATE TABLE transfers (sender INT, receiver INT, FOREIGN KEY (sender) REFERENCES accounts (id) ON DELETE CASCADE)
 CREATE TABLE candidates (id INT PRIMARY KEY)
@@ -144,13 +144,17 @@ DELETE FROM accounts WHERE id NOT IN (SELECT receiver FROM transfers WHERE recei
 DELETE FROM accounts WHERE id IN (SELECT MIN(receiver) FROM transfers) LIMIT 100 => error 1235
 DELETE FROM accounts WHERE id IN (SELECT id FROM candidates WHERE EXISTS (SELECT 1 FROM transfers WHERE receiver = candidates.id)) LIMIT 100 => error 1235
 DELETE FROM accounts WHERE id IN (SELECT COALESCE(receiver, 0) FROM candidates LEFT JOIN transfers ON receiver = id) LIMIT 100 => error 1235
+DELETE FROM accounts WHERE id IN (SELECT MAX(receiver) FROM transfers WHERE sender = 1 GROUP BY sender, receiver) => error 1235
+DELETE FROM accounts WHERE id IN (SELECT id FROM candidates WHERE id IN (SELECT receiver FROM transfers)) => error 1235
+DELETE FROM accounts WHERE id NOT IN (SELECT receiver FROM transfers WHERE receiver > 1) LIMIT 2 => error 1235
 SELECT COUNT(*) FROM accounts => 5
--- A removal of duplicates leaves its list unchanged, and MySQL reads the MIN of a key once.
+-- A removal of duplicates leaves its list unchanged. A derived table is read once.
 DELETE FROM accounts WHERE id NOT IN (SELECT MIN(sender) FROM transfers GROUP BY receiver) LIMIT 100
 SELECT id FROM accounts ORDER BY id => 1 | 3
-DELETE FROM accounts WHERE id IN (SELECT MIN(sender) FROM transfers) LIMIT 100
+DELETE FROM accounts WHERE id IN (SELECT MIN(sender) FROM transfers) LIMIT 100 => error 1235
+DELETE FROM accounts WHERE id IN (SELECT * FROM (SELECT MIN(sender) FROM transfers) AS listed) LIMIT 100
 SELECT id FROM accounts => 3
--- Beyond the budget of the replay, the list's final state decides.
+-- The list is read once for each deleted row.
 INSERT INTO accounts WITH RECURSIVE numbers AS (SELECT 10 AS n UNION ALL SELECT n + 1 FROM numbers WHERE n < 809) SELECT n FROM numbers
 INSERT INTO transfers SELECT id, id + 1 FROM accounts WHERE id >= 10
 DELETE FROM accounts WHERE id IN (SELECT MAX(receiver) FROM transfers GROUP BY sender) LIMIT 1000 => error 1235
@@ -164,7 +168,7 @@ INSERT INTO pets VALUES (101), (101), (102), (103)
 UPDATE owners SET id = id - 100, n = (SELECT COUNT(*) FROM pets WHERE owner < owners.id) => error 1235
 UPDATE owners SET id = id + 1000, n = (SELECT COUNT(*) FROM pets WHERE owner = owners.id - 1000)
 SELECT id, n FROM owners ORDER BY id => 1101,2 | 1102,1 | 1103,1
--- Beyond the budget of the replay, a row's own cascade may remove it from a grouped list.
+-- A row's own cascade may remove it from a grouped list.
 CREATE TABLE buyers (id INT PRIMARY KEY)
 CREATE TABLE purchases (id INT PRIMARY KEY, buyer INT, batch INT, FOREIGN KEY (buyer) REFERENCES buyers (id) ON DELETE CASCADE)
 INSERT INTO buyers WITH RECURSIVE numbers AS (SELECT 0 AS n UNION ALL SELECT n + 1 FROM numbers WHERE n < 899) SELECT n FROM numbers
@@ -175,13 +179,25 @@ DELETE FROM buyers WHERE id IN (SELECT MAX(buyer) FROM purchases GROUP BY batch 
 SELECT COUNT(*), SUM(id % 3 = 2) FROM buyers => 600,0
 DELETE FROM buyers WHERE id IN (SELECT MIN(buyer) FROM purchases GROUP BY batch HAVING COUNT(*) > 1) LIMIT 1000
 SELECT COUNT(*), SUM(id % 3 = 1) FROM buyers => 300,300
--- With IN or EXISTS, MySQL computes all values from the old row if an UPDATE of several rows changes the key that it scans.
+-- With IN or EXISTS, MySQL's plan decides whether an UPDATE of several rows computes all values from the old row.
 CREATE TABLE renumbered (id INT PRIMARY KEY, k INT, n INT, KEY (k))
 INSERT INTO renumbered VALUES (1, 1, 0), (4, 4, 0)
 UPDATE renumbered SET id = id + 100, n = id WHERE id IN (SELECT id FROM buyers) => error 1235
 UPDATE renumbered SET k = k + 100, n = k IN (SELECT id FROM buyers) WHERE k = 2 => error 1235
+UPDATE renumbered SET k = k + 1, n = k WHERE EXISTS (SELECT 1 FROM buyers WHERE buyers.id = renumbered.id) => error 1235
+UPDATE renumbered SET k = k + 1, n = k WHERE id IN (SELECT id FROM buyers) ORDER BY id
+SELECT k, n FROM renumbered ORDER BY id => 2,2 | 5,5
+UPDATE renumbered SET k = k - 1
 UPDATE renumbered SET id = id + 100, n = id WHERE id = 1 AND id IN (SELECT id FROM buyers)
 UPDATE renumbered SET id = id + 100, n = id WHERE id IN (SELECT id FROM buyers) LIMIT 5
 SELECT id, n FROM renumbered ORDER BY id => 101,101 | 104,104
 UPDATE renumbered SET n = id, id = id + 100 WHERE k IN (SELECT id FROM buyers)
 SELECT id, n FROM renumbered ORDER BY id => 201,101 | 204,104
+-- A replay that would take too long is rejected without effect, and its rewrite runs.
+INSERT INTO buyers WITH RECURSIVE numbers AS (SELECT 0 AS n UNION ALL SELECT n + 1 FROM numbers WHERE n < 999) SELECT 1000 * thousands.n + units.n FROM numbers units JOIN numbers thousands ON thousands.n BETWEEN 1 AND 3
+INSERT INTO purchases SELECT id, id, id FROM buyers WHERE id >= 1000
+DELETE FROM buyers WHERE id IN (SELECT MAX(buyer) FROM purchases GROUP BY batch) ~> error 1235.*AS listed
+SELECT COUNT(*) FROM buyers => 3300
+DELETE FROM buyers WHERE id IN (SELECT buyer FROM purchases WHERE buyer >= 2000 GROUP BY buyer HAVING COUNT(*) = 1)
+DELETE FROM buyers WHERE id IN (SELECT * FROM (SELECT MAX(buyer) FROM purchases WHERE buyer >= 1000 GROUP BY batch) AS listed)
+SELECT COUNT(*) FROM buyers => 300

@@ -19,8 +19,9 @@ def reproduce_bug(cluster, is_control):
     statement = f"DELETE FROM users WHERE tenant IN ({f'SELECT tenant FROM ({groups}) inactive' if is_control else groups})"
     start_time = time.monotonic()
     result = cluster.open_connection(timeout_seconds=TIMEOUT_SECONDS).try_statement(statement)
-    yield (f"{USER_COUNT // 2} deleted rows within {TIMEOUT_SECONDS} s", f"{result}, {result.affected_rows} rows after {time.monotonic() - start_time:.1f} s",
-           result.affected_rows != USER_COUNT // 2)
+    seconds, user_count = time.monotonic() - start_time, str(root.run_sql("SELECT COUNT(*) FROM users"))
+    expected = (None, str(USER_COUNT // 2)) if is_control else (1235, str(USER_COUNT))
+    yield f"the error and the user count {expected} within {TIMEOUT_SECONDS} s", f"{result}, {user_count} users after {seconds:.1f} s", (result.error_code, user_count) != expected
 
 
 run_reproduction(reproduce_bug)

@@ -1,4 +1,4 @@
-"""A decrement beside IN or EXISTS whose later assignment reads the indexed column is error 1235. MySQL 8.4 and 23a1ea9f run it. --control omits the index."""
+"""A decrement beside IN or EXISTS whose later assignment reads the column is error 1235 without effect, and runs with ORDER BY. --control omits the index."""
 from connectors_support import compare_result
 from harness import insert_rows
 from reproduction import run_reproduction
@@ -18,7 +18,10 @@ def reproduce_bug(cluster, is_control):
     insert_rows(root, "order_lines", 400, lambda row_id: f"{row_id}, {row_id % 80 + 1}")
     for condition, expected_total in CONDITIONS:
         root.run_sql("BEGIN")
-        update = root.try_statement(f"UPDATE items SET qty = qty - 1, total = qty * price WHERE {condition}")
+        statement = f"UPDATE items SET qty = qty - 1, total = qty * price WHERE {condition}"
+        rejected, sums = root.try_statement(statement), str(root.run_sql("SELECT SUM(qty), SUM(total) FROM items"))
+        yield "error 1235, and the sums 297,0", f"{rejected}, and the sums {sums}", rejected.error_code != 1235 or sums != "297,0"
+        update = root.try_statement(f"{statement} ORDER BY id")
         expected, actual, is_bug = compare_result(root, "SELECT SUM(total) FROM items", expected_total)
         root.run_sql("ROLLBACK")
         yield expected, f"{actual}; UPDATE: {update}", is_bug

@@ -13,6 +13,7 @@ def reproduce_bug(cluster, is_control):
     root.run_sql("INSERT INTO orders VALUES (1001, 1, 2)")
     result = root.try_statement("DELETE FROM users WHERE id IN (SELECT MAX(user_id) FROM orders GROUP BY batch HAVING COUNT(*) = 1) ORDER BY id LIMIT 500")
     yield compare_result(root, "SELECT id FROM users WHERE id IN (2, 501) ORDER BY id", "2 | 501" if result.error_code == 1235 else "2" if is_control else "501")
+    yield compare_result(root, "SELECT COUNT(*) FROM users", "1000" if result.error_code == 1235 else "500", accepts_error=False)
 
 
 run_reproduction(reproduce_bug)
