@@ -156,7 +156,7 @@ func (conversion *Conversion) addGeneratedColumn(computed computedColumn) {
 	column.keepsFields = column.keepsValues
 	column.mayFail = column.source != nil && !column.keepsOperand || !column.target.Descriptor.IsNullable && (!column.keepsValues || column.source.Descriptor.IsNullable)
 	// A typed JSON_VALUE rejects some documents that MySQL accepts, which would fail every read of their rows.
-	column.mayFail = column.mayFail || column.source == nil && sqlparse.HasReturningCall(computed.text)
+	column.mayFail = column.mayFail || column.source == nil && (sqlparse.HasReturningCall(computed.text) || computed.parsesJSON())
 	conversion.computedColumns = append(conversion.computedColumns, computed)
 }
 

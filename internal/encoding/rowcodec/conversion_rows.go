@@ -174,7 +174,7 @@ func (conversion *Conversion) describeRow(cause error, rowKey []byte) error {
 // computeColumns completes the copied columns of a row of Target, and evaluates the constraints.
 func (conversion *Conversion) computeColumns(fields [][]byte) error {
 	for _, computed := range conversion.computedColumns {
-		if err := computed.setField(fields); err != nil {
+		if err := computed.setNewField(fields); err != nil {
 			return err
 		}
 	}

@@ -36,6 +36,8 @@ type compiledExpression struct {
 	hasFunction bool
 	// isStrict makes a warning an error, as in an INSERT.
 	isStrict bool
+	// isIndexable is set for an index expression and a virtual column, whose values existing entries may hold.
+	isIndexable bool
 	// isDefault selects the values that the default of assignedColumn has in an INSERT.
 	isDefault bool
 	// assignedColumn, unless nil, converts the values.
@@ -91,7 +93,7 @@ func compileExpression(table *Table, text string, encoding pb.KeyEncoding) (*com
 	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
 		// Nothing tells the warnings of an expression that only an earlier release accepted.
 		if current, result, err := compileExpression(table, text, pb.CurrentKeyEncoding); err == nil {
-			compiled.current, compiled.currentResult = current, result
+			compiled.current, compiled.currentResult, current.isIndexable = current, result, true
 		}
 	}
 	if encoding != pb.KeyEncoding_KEY_ENCODING_V1 {
@@ -160,6 +162,9 @@ func (compiled *compiledExpression) acquireEvaluator() (*evaluator, error) {
 		err = compiled.bindDefault(current)
 	} else if column := compiled.assignedColumn; err == nil && column != nil {
 		current.root, err = scalar.NewAssignment(current.ctx, current.root, column.Descriptor.Name, column.Type)
+	}
+	if err == nil && compiled.isIndexable {
+		current.ctx = scalar.WithIndexedValues(current.ctx)
 	}
 	return current, err
 }

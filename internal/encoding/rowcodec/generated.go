@@ -1,10 +1,13 @@
 package rowcodec
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
+	"github.com/dolthub/go-mysql-server/sql/transform"
+	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -20,7 +23,7 @@ type computedColumn struct {
 // compileColumn converts the values of text as a strict INSERT into the column does.
 func (table *Table) compileColumn(columnIndex int, text string) (computedColumn, error) {
 	column := table.Columns[columnIndex]
-	compiled := &compiledExpression{table: table, text: text, encoding: pb.CurrentKeyEncoding, isStrict: true, assignedColumn: column}
+	compiled := &compiledExpression{table: table, text: text, encoding: pb.CurrentKeyEncoding, isStrict: true, isIndexable: column.Descriptor.IsVirtual, assignedColumn: column}
 	first, err := compiled.acquireEvaluator()
 	if err == nil {
 		compiled.inspectNodes(first)
@@ -39,6 +42,19 @@ func (compiled *compiledExpression) bindDefault(current *evaluator) (err error) 
 		current.root, err = scalar.NewDefaultAssignment(current.ctx, current.root, column, bindText)
 	}
 	return err
+}
+
+// parsesJSON reports whether the column may have a value that setNewField rejects and setField does not.
+func (computed computedColumn) parsesJSON() bool {
+	current, err := computed.acquireEvaluator()
+	if err != nil {
+		return true
+	}
+	defer computed.evaluators.Put(current)
+	return transform.InspectExpr(current.ctx, current.root, func(ctx *sql.Context, node sql.Expression) bool {
+		call, isCall := node.(sql.FunctionExpression)
+		return isCall && (call.FunctionName() == "json_valid" || call.FunctionName() == "json_value") && types.IsText(call.Children()[0].Type(ctx))
+	})
 }
 
 // dependsOnRules reports false only if a default has the same values with isDefault and without.
@@ -67,8 +83,21 @@ func (table *Table) compileGeneratedColumns() error {
 }
 
 // setField sets the column in fields, to NULL after an error.
-func (computed computedColumn) setField(fields [][]byte) (err error) {
-	if fields[computed.columnIndex], err = computed.evaluateRow(evaluationLimits{}, fields, computed.column); err != nil {
+func (computed computedColumn) setField(fields [][]byte) error {
+	return computed.setLimitedField(evaluationLimits{}, fields)
+}
+
+// setNewField is setField for a row that is being written. It also fails for a value that only an existing row may have.
+func (computed computedColumn) setNewField(fields [][]byte) error {
+	err := computed.setLimitedField(evaluationLimits{rejectsWarnings: true}, fields)
+	if warning, isWarning := errors.AsType[*ExpressionWarning](err); isWarning {
+		return warning.Code.New("%s", warning.Message)
+	}
+	return err
+}
+
+func (computed computedColumn) setLimitedField(limits evaluationLimits, fields [][]byte) (err error) {
+	if fields[computed.columnIndex], err = computed.evaluateRow(limits, fields, computed.column); err != nil {
 		return err
 	}
 	if descriptor := computed.column.Descriptor; fields[computed.columnIndex] == nil && !descriptor.IsNullable {
@@ -80,7 +109,7 @@ func (computed computedColumn) setField(fields [][]byte) (err error) {
 // GenerateColumns computes the generated columns of a row in fields, and in values unless that is nil.
 func (table *Table) GenerateColumns(fields [][]byte, values []any) (err error) {
 	for _, computed := range table.generated {
-		if err = computed.setField(fields); err == nil && values != nil {
+		if err = computed.setNewField(fields); err == nil && values != nil {
 			values[computed.columnIndex], err = computed.column.DecodeField(fields[computed.columnIndex])
 		}
 		if err != nil {

@@ -39,7 +39,7 @@ func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, 
 		if part.expression, part.Column, err = compileExpression(table, part.Descriptor.Expression, key.Encoding); err != nil {
 			return nil, err
 		}
-		if len(part.expression.columnIndexes) == 0 {
+		if part.expression.isIndexable = true; len(part.expression.columnIndexes) == 0 {
 			return nil, fmt.Errorf("index expression %s refers to no column", part.Descriptor.Expression)
 		}
 	case int(descriptor.ColumnIndex) < len(table.Columns):

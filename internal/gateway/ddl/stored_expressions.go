@@ -69,6 +69,9 @@ func (extracted tableExpressions) addToDefinition(ctx *sql.Context, definition *
 				err = sqlerror.GeneratedFunction.New("Expression of generated column '%s' contains a disallowed function: %s", column.Name, sql.CastSQLError(err).Message)
 			} else if err == nil && !scalar.IsExistingDefinition(ctx) {
 				column.GenerationExpression = addTruncation(ctx, column, columns)
+				if column.IsVirtual && column.Kind == pb.ColumnKind_COLUMN_KIND_TEXT {
+					err = scalar.CheckVirtualText(ctx, column.GenerationExpression, columns)
+				}
 			}
 		}
 		if err != nil {

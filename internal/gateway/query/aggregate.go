@@ -69,10 +69,11 @@ func (binder *binder) bindAggregate(names *scope, syntax ast.Expr) sql.Expressio
 		if call.function.IsUnrounded = true; call.name == "avg" || binder.isQuotient(call.arguments[0]) {
 			binder.unroundedSlots.Add(call.output.slot)
 		}
+		result := call.function.ReadUnroundedResult(binder.ctx, call.output.makeField())
 		if binder.hasReturnedDigits(call.arguments[0]) {
-			binder.returnedAggregates.Add(call.output.slot)
+			return scalar.NewReturnedValue(binder.ctx, result, result, isNeverStored)
 		}
-		return call.function.ReadUnroundedResult(binder.ctx, call.output.makeField())
+		return result
 	}
 	return readFunctionResult(binder.ctx, call.output)
 }
@@ -103,6 +104,9 @@ func (binder *binder) bindAggregateCall(names *scope, syntax *ast.FuncExpr) *agg
 			return &counter{arguments: call.arguments}, nil
 		}
 	} else {
+		if len(call.arguments) == 1 && len(names.block.from.sources) > 1 && binder.hasReturnedDigits(call.arguments[0]) {
+			call.arguments[0] = scalar.NewReturnedValue(binder.ctx, call.arguments[0], call.arguments[0], names.block.mayStoreOperands)
+		}
 		if len(call.arguments) == 1 && (syntax.Over != nil || call.isDistinct) {
 			// MySQL reads these arguments from a temporary table.
 			call.arguments[0] = roundToType(binder.ctx, call.arguments[0])

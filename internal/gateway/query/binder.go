@@ -51,9 +51,10 @@ type binder struct {
 	// pushedColumns is the same for a grouped derived table, whose digits only a pushed condition sees.
 	// It has nil for a quotient by which the table groups.
 	pushedColumns map[*column]*column
-	// returnedColumns is unroundedColumns for the digits of JSON_VALUE, and returnedAggregates are the aggregates of such values.
-	returnedColumns    map[*column]*column
-	returnedAggregates sql.ColSet
+	// returnedColumns is unroundedColumns for the digits of JSON_VALUE.
+	returnedColumns map[*column]*column
+	// returnedItems maps the slot of such a column to the item that computes it.
+	returnedItems map[slot]*item
 	// mergedItems has the expressions of the computed columns of derived tables that MySQL merges.
 	mergedItems map[slot]sql.Expression
 	// conjunct is the condition of WHERE, ON or HAVING whose binding has started last.
@@ -268,7 +269,7 @@ func (binder *binder) appendConjuncts(conjuncts []*predicate, names *scope, cond
 			return conjuncts
 		}
 		if condition = makeComparison(left, node.Operator, right); len(left) == 1 {
-			created.operands, created.isEquality = []sql.Expression{left[0], right[0]}, node.Operator == ast.EqualStr
+			created.operands, created.isEquality = removeReturnedDigits(left[0], right[0]), node.Operator == ast.EqualStr
 		}
 	}
 	if created.Expression == nil {
@@ -315,8 +316,8 @@ func (binder *binder) spansTables(slots sql.ColSet) bool {
 
 func (binder *binder) bindComparedRows(names *scope, syntax *ast.ComparisonExpr) (left, right []sql.Expression) {
 	checkRowOrdering(binder.ctx, names, syntax)
-	left = removeReturnedDigits(binder.bindRow(names, syntax.Left, anyLength))
-	return left, removeReturnedDigits(binder.bindRow(names, syntax.Right, len(left)))
+	left = binder.bindRow(names, syntax.Left, anyLength)
+	return left, binder.bindRow(names, syntax.Right, len(left))
 }
 
 func makeComparison(left []sql.Expression, operator string, right []sql.Expression) ast.Expr {

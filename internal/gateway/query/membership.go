@@ -109,6 +109,7 @@ func (binder *binder) bindAny(names *scope, left ast.Expr, operator string, synt
 			test.checkBranchTypes(binder, test.findSetOperation(), index)
 		}
 		test.keepQuotientDigits(binder, index)
+		binder.rejectListedDigits(test.subquery, index)
 		output := scalar.NewLocalTime(binder.ctx, test.readQuotient(binder, index, test.outputs[index].makeField()))
 		if operator == ast.EqualStr {
 			element, output = scalar.SelectInstants(element, output)

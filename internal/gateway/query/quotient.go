@@ -305,10 +305,12 @@ func (binder *binder) readUnroundedColumn(names *scope, visible *column) sql.Exp
 	}
 	if original := binder.mergedItems[visible.slot]; original != nil {
 		merged := scalar.NewMergedValue(binder.ctx, visible.makeField(), original)
-		// HAVING and ORDER BY read a column of a group from a temporary table.
-		if returned := binder.returnedColumns[visible]; returned != nil && (names.clause == selectClause || !names.isAfterGrouping() || !names.block.isGrouped()) {
+		if returned := binder.returnedColumns[visible]; returned != nil {
 			binder.references.Add(returned.slot)
-			return binder.readReturnedColumn(merged, visible)
+			if names.clause == whereClause || names.clause == onClause {
+				return binder.readReturnedColumn(merged, visible, isNeverStored)
+			}
+			return binder.readReturnedColumn(merged, visible, names.block.mayStoreOperands)
 		}
 		return merged
 	}

@@ -1,7 +1,8 @@
 package query
 
 // JSON_VALUE with RETURNING DECIMAL keeps the digits beyond its scale, as a quotient does, unless MySQL stores it in a temporary table.
-// The slot of an item holds the rounded value, so the enclosing query reads the digits from an added item. No form is rejected.
+// The slot of an item holds the rounded value, so the enclosing query reads the digits from an added item.
+// A query with groups or windows fails for a value that has any, since MySQL's plan decides whether it is stored.
 
 import (
 	"slices"
@@ -16,7 +17,7 @@ import (
 // hasReturnedDigits reports whether value may have such digits.
 func (binder *binder) hasReturnedDigits(value sql.Expression) bool {
 	return types.IsDecimal(value.Type(binder.ctx)) && !isExplicitlyRounded(value) && transform.InspectExpr(binder.ctx, value, func(_ *sql.Context, node sql.Expression) bool {
-		return scalar.HasReturnedDigits(node) || binder.returnedAggregates.Contains(getFieldSlot(node))
+		return scalar.HasReturnedDigits(node)
 	})
 }
 
@@ -29,7 +30,7 @@ func (binder *binder) findReturnedValue(query *boundQuery, index int) sql.Expres
 	selected := body.items[index]
 	value := selected.value
 	if value == nil {
-		value = binder.readReturnedColumn(selected.output.makeField(), selected.output)
+		value = binder.readReturnedColumn(selected.output.makeField(), selected.output, body.mayStoreOperands)
 	}
 	if !binder.hasReturnedDigits(value) || scalar.IsVolatile(binder.ctx, value) ||
 		body.storesItems() || len(body.windows) > 0 || body.sortsInTemporaryTable() || body.aggregatesInTemporaryTable() && !selected.hasAggregate {
@@ -52,65 +53,60 @@ func (binder *binder) addReturnedColumns(table *source) {
 		if value := binder.findReturnedValue(table.derived, index); value != nil {
 			hidden := binder.addHiddenItem(table.derived, index, value)
 			if binder.returnedColumns == nil {
-				binder.returnedColumns = map[*column]*column{}
+				binder.returnedColumns, binder.returnedItems = map[*column]*column{}, map[slot]*item{}
 			}
 			binder.returnedColumns[visible] = hidden
 			table.slots.Add(hidden.slot)
+			if selected := table.derived.body.(*block).items[index]; selected.value != nil {
+				binder.returnedItems[visible.slot] = selected
+			}
 		}
 	}
 }
 
 // readReturnedColumn returns rounded, which reads visible, with the digits of its hidden column if it has one.
-func (binder *binder) readReturnedColumn(rounded sql.Expression, visible *column) sql.Expression {
+func (binder *binder) readReturnedColumn(rounded sql.Expression, visible *column, mayBeStored func() bool) sql.Expression {
 	if hidden := binder.returnedColumns[visible]; hidden != nil {
-		return scalar.NewReturnedValue(binder.ctx, rounded, hidden.makeField())
+		return scalar.NewReturnedValue(binder.ctx, rounded, hidden.makeField(), mayBeStored)
 	}
 	return rounded
 }
 
-// roundBufferedColumns removes such digits from each column that is an operand beside a window function, or a key of GROUP BY beside an aggregate.
-// MySQL stores the largest subexpressions without such a function in a temporary table.
-func (binder *binder) roundBufferedColumns(body *block) {
-	if len(binder.returnedColumns) == 0 {
-		return
+func (block *block) mayStoreOperands() bool {
+	return len(block.groupKeys) > 0 || len(block.windows) > 0
+}
+
+func isNeverStored() bool { return false }
+
+// rejectReturnedDigits returns value, which then fails if it has such digits. If it is a column, the item that computes it fails.
+func (binder *binder) rejectReturnedDigits(value sql.Expression) sql.Expression {
+	if computing := binder.returnedItems[getFieldSlot(value)]; computing != nil {
+		computing.value = binder.rejectReturnedDigits(computing.value)
+	} else if binder.hasReturnedDigits(value) {
+		return scalar.NewReturnedValue(binder.ctx, value, value, func() bool { return true })
 	}
-	var resultSlots sql.ColSet
-	for _, call := range body.windows {
-		resultSlots.Add(call.output.slot)
+	return value
+}
+
+// rejectListedDigits applies rejectReturnedDigits to an output of the subquery of IN, ANY or ALL, which MySQL may materialize.
+func (binder *binder) rejectListedDigits(list *subquery, index int) {
+	if body, isBlock := list.body.(*block); isBlock && body.items[index].value != nil {
+		body.items[index].value = binder.rejectReturnedDigits(body.items[index].value)
+	} else if isBlock {
+		binder.rejectReturnedDigits(body.items[index].output.makeField())
 	}
-	// An equality with a constant may leave one group, which MySQL does not store.
-	if body.aggregatesInTemporaryTable() && !slices.ContainsFunc(body.from.conjuncts, func(conjunct *predicate) bool {
-		own, _ := conjunct.splitEquality(body.from.getSlots())
-		return getFieldSlot(own) != 0
-	}) {
-		for _, call := range body.aggregates {
-			resultSlots.Add(call.output.slot)
+}
+
+// rejectWindowedDigits applies rejectReturnedDigits to each operand beside a window function, which MySQL may buffer.
+func (binder *binder) rejectWindowedDigits(selected *item) {
+	value, _, err := transform.Expr(binder.ctx, selected.value, func(_ *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
+		if !scalar.HasReturnedDigits(node) || slices.ContainsFunc(node.Children(), scalar.HasReturnedDigits) {
+			return node, transform.SameTree, nil
 		}
-	}
-	for _, selected := range body.items {
-		if selected.value == nil || !selected.hasWindow && !selected.hasAggregate {
-			continue
-		}
-		bufferedSlots := body.keySlots
-		if selected.hasWindow {
-			bufferedSlots = body.from.getSlots()
-		}
-		value, _, err := transform.Expr(binder.ctx, selected.value, func(ctx *sql.Context, node sql.Expression) (sql.Expression, transform.TreeIdentity, error) {
-			operands, identity := slices.Clone(node.Children()), transform.SameTree
-			for index, operand := range operands {
-				if rounded := scalar.RemoveReturnedDigits(operand); scalar.HasReturnedDigits(operand) && rounded != operand && bufferedSlots.Contains(getFieldSlot(rounded)) {
-					operands[index], identity = rounded, transform.NewTree
-				}
-			}
-			if identity == transform.SameTree || !findSlots(node).Intersects(resultSlots) {
-				return node, transform.SameTree, nil
-			}
-			changed, err := node.WithChildren(ctx, operands...)
-			return changed, identity, err
-		})
-		checkError(err)
-		selected.value = value
-	}
+		return binder.rejectReturnedDigits(node), transform.NewTree, nil
+	})
+	checkError(err)
+	selected.value = value
 }
 
 // readReturnedOutput returns rounded, which reads the output of a scalar subquery at index, with such digits.
@@ -120,13 +116,13 @@ func (subquery *subquery) readReturnedOutput(binder *binder, index int, rounded 
 		return rounded
 	}
 	subquery.resultSlots = append(subquery.resultSlots, binder.addHiddenItem(subquery.boundQuery, index, value).slot)
-	return scalar.NewReturnedValue(binder.ctx, rounded, &scalarSubquery{subqueryExpression{subquery}, len(subquery.outputs) - 1})
+	return scalar.NewReturnedValue(binder.ctx, rounded, &scalarSubquery{subqueryExpression{subquery}, len(subquery.outputs) - 1}, isNeverStored)
 }
 
-// removeReturnedDigits returns the operands of a comparison, which rounds them, as the columns that the planner knows.
-func removeReturnedDigits(operands []sql.Expression) []sql.Expression {
-	for index, operand := range operands {
-		operands[index] = scalar.RemoveReturnedDigits(operand)
+// removeReturnedDigits returns the operands of a comparison. Beside a constant, a column with such digits is the one that the planner knows.
+func removeReturnedDigits(left, right sql.Expression) []sql.Expression {
+	if findSlots(left).Empty() || findSlots(right).Empty() {
+		left, right = scalar.RemoveReturnedDigits(left), scalar.RemoveReturnedDigits(right)
 	}
-	return operands
+	return []sql.Expression{left, right}
 }

@@ -71,7 +71,7 @@ func (rollup *rollup) makeGroupingTest(position int) ast.Expr {
 
 func (binder *binder) bindRolledUpKey(names *scope, position int) sql.Expression {
 	rollup := names.block.rollup
-	value := binder.bindGrouped(names.enterClause(whereClause), rollup.keys[position], nil)
+	value := binder.rejectReturnedDigits(binder.bindGrouped(names.enterClause(whereClause), rollup.keys[position], nil))
 	return scalar.NewNullIfTrue(binder.ctx, roundToType(binder.ctx, value), binder.bindExpression(nil, rollup.makeGroupingTest(position)))
 }
 

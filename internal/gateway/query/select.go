@@ -224,7 +224,6 @@ func (binder *binder) bindBlock(names scope, syntax *ast.Select) *boundQuery {
 		checkError(sqlerror.NewNotSupported("ordering by an ENUM or a SET from an aggregate or a window; CAST the column to CHAR or add 0"))
 	}
 	checkStoredItems(binder.ctx, block, syntax != binder.syntax)
-	binder.roundBufferedColumns(block)
 	if block.roundAggregates(); syntax == binder.syntax {
 		binder.roundResultItems(block, syntax.Into != nil)
 	}
@@ -278,6 +277,9 @@ func (binder *binder) bindItems(names *scope, syntax *ast.Select) (outputs []*co
 			} else {
 				selected.value, selected.output = value, binder.addColumnFor(selected.name, value)
 				selected.output.Type = scalar.GetSelectedType(value, selected.output.Type)
+				if selected.hasWindow && binder.hasReturnedDigits(value) {
+					binder.rejectWindowedDigits(selected)
+				}
 			}
 		}
 		outputs = append(outputs, selected.output)

@@ -193,6 +193,7 @@ var skipReasons = []skipReason{
 	makeSkip(`\nselect (ln\(|log10\(|log2\(|log\(3, |tan\(|cot\()i\) from mytable`, "the suite expects the last digit of package math, not MySQL's"),
 	makeSkip(`global variables like '%mode'|^Test that INSERT IGNORE properly addresses data conversion`, "the default sql_mode and the numbers of warnings are MySQL's"),
 	makeSkip(`\nshow (databases|schemas)$|information_schema.schemata`, "the result includes the database rangefill"),
+	makeSkip(`status like '(aborted|bytes_sent|com._stmt)`, "SHOW STATUS lists only what the gateway counts"),
 	makeSkip(`show full processlist`, "the suite's own harness has an empty process list"),
 	makeSkip(`version\(\)|variable_name > 'version'`, "the version names rangefill"),
 	makeSkip(`\nexplain (plan select count|(plan |format=tree )?select 1$)`, "COUNT(*) reads the rows, and EXPLAIN prints the plan instead of a placeholder"),

@@ -23,15 +23,17 @@ ALTER TABLE events ADD day DATE AS (JSON_VALUE(doc, '$.at' RETURNING DATE)) => e
 DELETE FROM events WHERE id = 5
 ALTER TABLE events ADD day DATE AS (JSON_VALUE(doc, '$.at' RETURNING DATE)), ADD at DATETIME AS (JSON_VALUE(doc, '$.at' RETURNING DATETIME))
 SELECT day, at, JSON_VALUE(doc, '$.at' RETURNING SIGNED) FROM events ORDER BY id => 2024-01-02,NULL,NULL | 2024-01-03,2024-01-03 10:11:12,NULL | 2024-01-04,2024-01-04 00:00:00,NULL | NULL,NULL,NULL
--- A computation gets the digits beyond the scale. A comparison has the same result under every plan.
+-- A computation gets the digits beyond the scale. A comparison that depends on them is rejected.
 CREATE TABLE prices (id INT PRIMARY KEY, doc JSON, wide DECIMAL(12,4) AS (JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2))) STORED, KEY (wide), KEY by_price ((JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)))), KEY by_product ((JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1)))
 INSERT INTO prices (id, doc) VALUES (1, '{"a": 1.255}'), (2, '{"a": 1.249}')
 SELECT JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)), JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 100, ROUND(JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)), 1), wide FROM prices ORDER BY id => 1.26,125.50,1.3,1.2550 | 1.25,124.90,1.2,1.2490
 SELECT SUM(JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2))) FROM prices => 2.50
-SELECT id FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26 => 1
-SELECT (SELECT SUM(id) FROM prices FORCE INDEX (wide) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26) <=> (SELECT SUM(id) FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26) => 1
-SELECT id FROM prices FORCE INDEX (by_product) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26 => 1
-SELECT (SELECT SUM(id) FROM prices USE INDEX () WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26) <=> (SELECT SUM(id) FROM prices FORCE INDEX (by_product) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26) => 1
+SELECT id FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26 => error 1235
+SELECT id FROM prices FORCE INDEX (by_product) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) * 1 >= 1.26 => error 1235
+SELECT id FROM prices USE INDEX () WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) = 1.26 => error 1235
+SELECT id FROM prices USE INDEX () WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) > 1.251 => 1
+SELECT id FROM prices FORCE INDEX (by_price) WHERE JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) > 1.251 => 1
+SELECT id FROM prices WHERE ROUND(JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)), 2) = 1.26 => 1
 -- The digits pass through a merged view, a scalar subquery, UNION and INSERT ... SELECT, but not through a temporary table.
 CREATE VIEW extracted AS SELECT id, JSON_VALUE(doc, '$.a' RETURNING DECIMAL(6,2)) AS price FROM prices
 SELECT price, price * 100 FROM (SELECT * FROM extracted) nested ORDER BY id => 1.26,125.50 | 1.25,124.90
@@ -40,22 +42,39 @@ SELECT price FROM extracted WHERE id = 1 UNION ALL SELECT 0.001 => 1.255 | 0.001
 SELECT id FROM extracted WHERE price = (SELECT MAX(price) FROM extracted) => 1
 SELECT cents FROM (SELECT price, price * 100 AS cents FROM extracted) computed GROUP BY price ORDER BY price => 124.90 | 125.50
 SELECT price * 100 FROM (SELECT price FROM extracted GROUP BY price) grouped WHERE price > 1 ORDER BY price => 125.00 | 126.00
--- A column that is an operand beside a window function is rounded, as is a key of GROUP BY beside an aggregate. A larger subexpression is not.
-SELECT price * COUNT(*) OVER () * 100, price * 100 + COUNT(*) OVER () FROM extracted ORDER BY id => 252.00,127.50 | 250.00,126.90
-SELECT price * SUM(100) FROM extracted GROUP BY id, price ORDER BY id => 126.00 | 125.00
-SELECT price * SUM(100) FROM extracted GROUP BY id ORDER BY id => 125.50 | 124.90
-SELECT price * SUM(100) FROM extracted WHERE id = 1 GROUP BY id => 125.50
+-- With groups, windows or IN, MySQL's plan decides whether a value is stored.
+SELECT price * COUNT(*) OVER () * 100, price * 100 + COUNT(*) OVER () FROM extracted ORDER BY id => error 1235
+SELECT price * SUM(100) FROM extracted GROUP BY id, price ORDER BY id => error 1235
+SELECT price * SUM(100) FROM extracted GROUP BY id ORDER BY id => error 1235
+SELECT price * SUM(100) FROM extracted WHERE id = 1 GROUP BY id => error 1235
+SELECT price * 100 FROM extracted GROUP BY price WITH ROLLUP => error 1235
+SELECT id, price FROM extracted GROUP BY id HAVING price = 1.26 => error 1235
+SELECT id FROM prices WHERE wide IN (SELECT price FROM extracted) => error 1235
+SELECT a.id, SUM(JSON_VALUE(a.doc, '$.a' RETURNING DECIMAL(6,2))) FROM prices a JOIN prices b GROUP BY a.id => error 1235
+SELECT id, COUNT(*) FROM extracted WHERE price > 1.251 GROUP BY id => 1,1
+SELECT MAX(price), MIN(price) * 100 FROM extracted => 1.26,124.90
 -- JSON gets no padding.
 SELECT JSON_ARRAY(JSON_VALUE('2.2', '$' RETURNING DECIMAL(6,2))), CONCAT(JSON_VALUE('2.2', '$' RETURNING DECIMAL(6,2))) => [2.2],2.20
 CREATE TABLE labels (doc JSON, assigned VARCHAR(9))
 INSERT INTO labels VALUES ('2.2', JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2)))
 SELECT assigned FROM labels => 2.2
+SELECT JSON_ARRAY(price) FROM (SELECT JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2)) AS price FROM labels) derived => error 1235
+ALTER TABLE labels ADD computed VARCHAR(9) AS (JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2))) => error 1235
+ALTER TABLE labels ADD computed VARCHAR(9) AS (JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2))) STORED
+SELECT computed FROM labels => 2.2
 -- An index holds 0 for JSON_VALID of a long number, so it serves only an expression that does not depend on that.
 CREATE TABLE texts (id INT PRIMARY KEY, body VARCHAR(99), KEY by_validity ((JSON_VALID(body))), KEY by_if ((IF(JSON_VALID(body), body->>'$.a', NULL))), KEY by_case ((CASE WHEN JSON_VALID(body) THEN body->>'$.a' END)))
 INSERT INTO texts VALUES (1, '89014103211118510720'), (2, '{"a": 1}'), (3, 'x')
 SELECT id FROM texts FORCE INDEX (by_validity) WHERE JSON_VALID(body) = 1 ORDER BY id => 1 | 2
 EXPLAIN SELECT id FROM texts FORCE INDEX (by_if) WHERE IF(JSON_VALID(body), body->>'$.a', NULL) = '1' ~> 1 key spans
 EXPLAIN SELECT id FROM texts FORCE INDEX (by_case) WHERE CASE WHEN JSON_VALID(body) THEN body->>'$.a' END = '1' ~> 1 key spans
+-- A virtual column would have that 0 too, so it admits no such row.
+ALTER TABLE texts ADD is_valid INT AS (JSON_VALID(body)) => error 1235
+ALTER TABLE texts ADD is_valid INT AS (JSON_VALID(body)) STORED, ADD CHECK (id > 2 OR JSON_VALID(body))
+SELECT is_valid FROM texts ORDER BY id => 1 | 1 | 0
+DELETE FROM texts WHERE id = 1
+ALTER TABLE texts ADD is_virtually_valid INT AS (JSON_VALID(body))
+INSERT INTO texts (id, body) VALUES (1, '89014103211118510720') => error 1235
 CREATE TABLE stored_prices (id INT, wide DECIMAL(9,3))
 INSERT INTO stored_prices SELECT id, price FROM extracted
 INSERT INTO stored_prices SELECT DISTINCT 3, price FROM extracted

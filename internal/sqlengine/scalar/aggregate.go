@@ -96,7 +96,7 @@ func (bound *Aggregate) NewBuffer(ctx *sql.Context) (sql.AggregationBuffer, erro
 
 // NewChargedBuffer is NewBuffer with a reservation for the strings and documents that the state keeps.
 func (bound *Aggregate) NewChargedBuffer(ctx *sql.Context, memory *sqlmemory.Reservation) sql.AggregationBuffer {
-	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx}, call: bound.call}, aggregate: bound, memory: memory}
+	return &accumulator{invocation: invocation{evaluation: evaluation{ctx: ctx, digitsMode: keepsDigits}, call: bound.call}, aggregate: bound, memory: memory}
 }
 
 // accumulator is the state of an aggregate in one group. Eval may be called between updates.

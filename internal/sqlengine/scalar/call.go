@@ -161,7 +161,7 @@ func (binder binder) bindCall(name string, function *definition, arguments []sql
 	}
 	bound.result.hasReturnedDigits = bound.result.kind == kindDecimal && slices.ContainsFunc(bound.operands, func(described operand) bool { return described.hasReturnedDigits })
 	if name == "json_valid" || name == "json_extract" || name == "json_value" {
-		bound.operands[0].defersLongNumber = !bound.operands[0].isInTable
+		bound.operands[0].defersLongNumber = true
 	}
 	bound.result.hasParameterBytes = bound.returnsParameterBytes()
 	bound.result.isChosen, bound.result.keepsScale = function.isLazy && len(untyped) > 0, name == "if" || name == "case"

@@ -131,7 +131,9 @@ func (rule comparator) convertOperand(state *evaluation, value any, from *operan
 		return nil
 	}
 	if number, isDecimal := value.(*apd.Decimal); isDecimal && from.hasReturnedDigits {
-		value = from.roundToScale(number)
+		if value = state.readComparedDigits(number, from); value == nil {
+			return nil
+		}
 	}
 	if rule.rejectsFraction {
 		if number := (&evaluation{ctx: state.ctx, isQuiet: true}).convertToDecimal(value, from); roundDecimal(number, 0, apd.RoundDown).Cmp(number) != 0 {

@@ -327,21 +327,32 @@ func (bound *comparison) String() string {
 }
 
 func (bound *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
-	state := evaluation{ctx: ctx}
+	state := evaluation{ctx: ctx, digitsMode: roundsDigits}
+	result, err := bound.computeResult(&state, row)
+	if state.hasRoundedDigits && err == nil {
+		state = evaluation{ctx: ctx, digitsMode: keepsDigits, isQuiet: true}
+		if other, err := bound.computeResult(&state, row); other != result {
+			return nil, cmp.Or(err, errReturnedDigits)
+		}
+	}
+	return result, err
+}
+
+func (bound *comparison) computeResult(state *evaluation, row sql.Row) (any, error) {
 	left := &bound.operands[0]
 	leftValue := state.evaluateUnrounded(left, row)
 	if leftValue == nil && bound.operator != "<=>" {
 		return nil, state.err
 	}
-	if bound.checkFoldedConstant(&state, row); bound.isConstantList {
-		result := bound.searchConstants(&state, bound.rules[0].convertOperand(&state, leftValue, left))
+	if bound.checkFoldedConstant(state, row); bound.isConstantList {
+		result := bound.searchConstants(state, bound.rules[0].convertOperand(state, leftValue, left))
 		return result, state.err
 	}
 	var result any = false
 	for index, rule := range bound.rules {
 		right := &bound.operands[index+1]
 		rightValue := state.evaluateUnrounded(right, row)
-		switch order, isKnown := rule.compareOperands(&state, leftValue, rightValue, left, right); {
+		switch order, isKnown := rule.compareOperands(state, leftValue, rightValue, left, right); {
 		case isKnown && bound.results[order+1]:
 			return true, state.err
 		case !isKnown && bound.operator == "<=>":

@@ -19,7 +19,7 @@ func IsSameExpression(ctx *sql.Context, left, right sql.Expression) bool {
 // readsLongNumberValidity reports whether the value of root may depend on a statement's JSON_VALID of text,
 // which is 1 for a number of over 17 digits, and 0 in a table definition.
 func readsLongNumberValidity(root sql.Expression) bool {
-	if bound, isCall := root.(*call); isCall && bound.name == "json_valid" && bound.operands[0].defersLongNumber && bound.operands[0].kind != kindJSON {
+	if bound, isCall := root.(*call); isCall && bound.name == "json_valid" && !bound.operands[0].isInTable && bound.operands[0].kind != kindJSON {
 		return true
 	} else if isCall && bound.isGuardedExtraction() {
 		return false

@@ -58,6 +58,9 @@ type evaluation struct {
 	isQuiet bool
 	// hasLongNumber is set if an operand with defersLongNumber is such a number.
 	hasLongNumber bool
+	digitsMode    digitsMode
+	// hasRoundedDigits is set if roundsDigits has changed a value.
+	hasRoundedDigits bool
 	// heldBytes is this evaluation's part of valueLimit.heldBytes.
 	heldBytes int
 }

@@ -176,14 +176,18 @@ func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 		// An index on this call holds the value for a valid document.
 		in.rejectValue("%s of text with an unpaired surrogate escape; remove that escape", strings.ToUpper(in.name))
 	}
-	in.hasLongNumber = parser.hasLongNumber
+	if in.hasLongNumber = parser.hasLongNumber; in.hasLongNumber && keepsIndexedValues(in.ctx) {
+		warnOfLongNumber(in.ctx)
+	}
 	return document, parser.err
 }
 
 // extractElement returns the element for JSON_VALUE, or nil.
 func (in *invocation) extractElement() any {
 	document, err := in.tryParseDocument()
-	if err != nil {
+	if err != nil && in.hasLongNumber {
+		return nil
+	} else if err != nil {
 		return in.addWarning(codeInvalidJSONText, "%v", err)
 	}
 	if matches := in.parsePath(in.getText(1), false).appendMatches(nil, document.Val); len(matches) > 0 && in.hasLongNumber {

@@ -122,7 +122,7 @@ func extractNumber(in *invocation) any {
 			// MySQL returns a value outside the type.
 			return in.rejectValue("JSON_VALUE with RETURNING %s of %s; use a wider type", in.result.valueType, number)
 		}
-		if -int(number.Exponent) > in.result.scale || !in.operands[0].isInTable && in.ctx.Value(unpaddedDifferenceKey{}) != nil {
+		if -int(number.Exponent) > in.result.scale || !keepsIndexedValues(in.ctx) && in.ctx.Value(unpaddedDifferenceKey{}) != nil {
 			// As for a quotient, an enclosing expression or a column gets the digits beyond the scale. A statement stores it in JSON or a string without padding.
 			fitted = roundDecimal(number, min(max(-int(number.Exponent), 0), maxScale), apd.RoundHalfUp)
 		}
@@ -131,28 +131,4 @@ func extractNumber(in *invocation) any {
 		return selectValue[any](isInRange && (!whole.isNegative || whole.magnitude == 0), whole.magnitude, nil)
 	}
 	return selectValue(isInRange && whole.magnitude <= math.MaxInt64+selectValue[uint64](whole.isNegative, 1, 0), whole.makeValue(false), nil)
-}
-
-// HasReturnedDigits reports whether source is a DECIMAL that is computed from a JSON_VALUE with RETURNING DECIMAL.
-func HasReturnedDigits(source sql.Expression) bool {
-	bound, isCall := source.(*call)
-	return isCall && bound.result.hasReturnedDigits
-}
-
-// For findPrintedOperand, this is a CASE whose branch is its first operand.
-var returnedValue = defineFunction("xx", nil, func(in *invocation) any { return in.evaluateOperand(&in.operands[1], in.row) }).markLazy().setSyntax("%s with the digits of %s")
-
-// NewReturnedValue returns the result of another query that has such a value: rounded, with the further digits that unrounded holds.
-func NewReturnedValue(ctx *sql.Context, rounded, unrounded sql.Expression) sql.Expression {
-	joined := newInternalCall(ctx, "returned value", returnedValue, rounded.Type(ctx), rounded, unrounded)
-	joined.result.hasReturnedDigits, joined.result.keepsScale = true, joined.operands[0].keepsScale
-	return joined
-}
-
-// RemoveReturnedDigits returns the operand rounded if source is a result of NewReturnedValue, and otherwise source.
-func RemoveReturnedDigits(source sql.Expression) sql.Expression {
-	if bound, isCall := source.(*call); isCall && bound.function == returnedValue {
-		return bound.operands[0].source
-	}
-	return source
 }

@@ -298,7 +298,7 @@ func (state *evaluation) convertToDocument(value any, from *operand) any {
 	}
 	// MySQL's parser returns a neighbour of the nearest DOUBLE for some long numbers.
 	if _, isDouble := document.Val.(float64); isDouble && parseDecimal(strings.Trim(text, whitespace)).NumDigits() > 17 {
-		if state.hasLongNumber = true; !from.defersLongNumber {
+		if state.hasLongNumber = true; !from.defersLongNumber || keepsIndexedValues(state.ctx) {
 			return state.rejectLongNumber(text)
 		}
 	}

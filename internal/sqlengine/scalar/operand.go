@@ -119,7 +119,7 @@ type operand struct {
 	// isChosen is set for the result of COALESCE, IF and the like. keepsScale is set for IF and CASE,
 	// whose values may have fewer fractional digits than their type.
 	isChosen, keepsScale bool
-	// hasReturnedDigits is set for a DECIMAL that is computed from a JSON_VALUE with RETURNING DECIMAL. A comparison rounds it to its scale, as an index does.
+	// hasReturnedDigits is set for a DECIMAL that is computed from a JSON_VALUE with RETURNING DECIMAL. It may have digits beyond its scale.
 	hasReturnedDigits bool
 	// defersLongNumber is set for JSON text whose call rejects a number of over 17 digits only if it returns that number.
 	defersLongNumber bool

@@ -26,6 +26,8 @@ type definitionSession struct {
 	isUniversal bool
 	// isLocal binds any other expression in the zone of the session.
 	isLocal bool
+	// isVirtualColumn is set by WithIndexedValues.
+	isVirtualColumn bool
 }
 
 // isDefinition reports whether ctx binds a CHECK or an index expression. That must not reject a value that an earlier release accepted.

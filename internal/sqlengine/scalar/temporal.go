@@ -357,7 +357,8 @@ func (state *evaluation) convertToDatetime(value any, from *operand) any {
 // convertToTime returns a types.Timespan or nil.
 func (state *evaluation) convertToTime(value any, from *operand) any {
 	span, status := state.readTime(value, from)
-	if status != parseValid {
+	// MySQL does not read the text of a computed date, so its index admits the row.
+	if _, isIndex := state.ctx.Session.(indexSession); status != parseValid && (!isIndex || !from.isCallOf("interval")) {
 		state.warnOfTruncation("time", state.convertToText(value, from))
 	}
 	return selectValue[any](status < parseInvalid, span, nil)
