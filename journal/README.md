@@ -37,6 +37,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [meta-membership](meta-membership.md): meta members with empty or old disks.
 - [last-copy](last-copy.md): what a timer may give up, and detecting an old copy of meta.
 - [old-meta-reconciliation](old-meta-reconciliation.md): what `accept-old-meta` learns from the stores.
+- [incomplete-marks](incomplete-marks.md): how a gateway that is cut from meta learns that a table has lost rows.
 - [fault-model-exceptions](fault-model-exceptions.md): why each case outside the fault model has no fix.
 - [partial-partitions](partial-partitions.md): relays for unreachable nodes, and disk faults on meta nodes.
 - [timestamp-oracle](timestamp-oracle.md): the clock and the reservation of timestamps, and serving them from the meta leader.
@@ -94,6 +95,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [constant-propagation](constant-propagation.md): deriving constants through the equalities of a join.
 - [quotient-digits](quotient-digits.md): where MySQL rounds a quotient, and how the planner follows it.
 - [differential-fuzzer](differential-fuzzer.md): what random statements found, and where MySQL is no oracle.
+- [plan-dependent-answers](plan-dependent-answers.md): an error where MySQL's answer depends on its plan.
 - [key-encoding](key-encoding.md): the encoding of index entries.
 - [frozen-encodings](frozen-encodings.md): stored bytes that do not depend on the SQL engine.
 - [collations](collations.md): the default collation and the defects that it exposed.

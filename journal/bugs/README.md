@@ -551,3 +551,6 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A view with new syntax passed the version gate](new-view-passes-version-gate.md)
 - [`GROUP BY` preferred a column of `USING` to an alias](group-by-alias-of-using-column.md)
 - [An index build on a child table failed a `SERIALIZABLE` deletion of a parent](child-index-build-fails-serializable-delete.md)
+- [A truncated index value made `REPLACE` delete another row](index-expression-ignores-warning.md)
+- [A crashed meta follower called its intact disk damaged](crashed-follower-counts-as-damaged.md)
+- [Status values were placeholders](status-values-are-placeholders.md)

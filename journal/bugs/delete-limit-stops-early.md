@@ -22,3 +22,5 @@ This server gives the first column. The second statement is the ordinary purge, 
 The error of the replay cannot be limited to the runs in which the plans differ either: those are the runs that meet a cascaded row before the `LIMIT`, as that purge does.
 
 **Test.** The script.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

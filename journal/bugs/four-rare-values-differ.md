@@ -1,4 +1,4 @@
-# Two rare JSON forms have the values of another plan of MySQL (partly open)
+# Two rare JSON forms have the values of another plan of MySQL
 
 Each has a script whose expected values, and those of its control, pass on MySQL 8.4.2. Two more of this list are fixed: [the order of a later window](later-window-orders-by-instant.md), and [a fractional string parameter](fractional-text-keeps-parameter-types.md).
 
@@ -29,3 +29,5 @@ MySQL's answer depends on its plan (measured). If it merges the table, `x + 0` i
 
 **Fixed** by an error, as without the derived table. `NewMergedValue` marks the column of a merged table, and its conversion to a number is error 1235 for `true` and for a quoted number. JSON numbers and uses as text work as before.
 `CAST(x AS SIGNED)` of those values is rejected too, although MySQL gives 0, and `WHERE x = 'a'` no longer determines `x` for `ONLY_FULL_GROUP_BY`. The tests are the script and `testdata/typed_json_values.sql` of `TestGateway`.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

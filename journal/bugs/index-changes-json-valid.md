@@ -13,3 +13,5 @@
 **Open**, as `stored_json_valid_rejects_long_number`: a generated column and a `CHECK` compute 0, and NULL for `JSON_VALUE`. Another value needs a new encoding of definitions, because writes would not find the existing index entries. That was not attempted.
 
 **Tests.** The script, and `testdata/typed_json_values.sql` of `TestGateway`.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

@@ -17,3 +17,5 @@
 **Open**, in the script: `SUM` and `AVG` in a join that MySQL sorts, which depends on its join order and indexes. Not scripted: a column that is no key beside an aggregate, if MySQL sorts the groups; the exempt blocks with several groups, and a window over one row that a unique key selects, which is now rounded where MySQL keeps the digits.
 
 **Test.** `testdata/typed_json_values.sql` of `TestGateway`.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

@@ -1,4 +1,4 @@
-# `DELETE ... LIMIT` with a grouped list ignored its own cascade (partly open)
+# `DELETE ... LIMIT` with a grouped list ignored its own cascade
 
 **Found by** an independent model tester: `limited_delete_ignores_cascade`. 23a1ea9f has it too.
 
@@ -21,3 +21,5 @@ With `INTERSECT` or `EXCEPT`, MySQL's result matched neither reading first nor r
 **Tests.** The script, and `testdata/cascaded_reads.sql` of `TestGateway`.
 
 An independent model tester reproduced a match that a cascade adds to a large `MAX` list with `HAVING` (`delete_of_group_maximum_misses_added_match`). 23a1ea9f deletes the same wrong row; ecf02864 rejected it, with the harmless statements that 33ce5836 accepts again.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

@@ -11,3 +11,5 @@
 **Open**, under `joined_view_keeps_returned_digits`: JSON of a view's column or of an aggregate's result. A generated string column keeps its padding too. The former read a slot that was computed before the conversion is known. Removing the padding everywhere was not attempted, because existing keys may depend on it.
 
 **Test.** `testdata/typed_json_values.sql` of `TestGateway`.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

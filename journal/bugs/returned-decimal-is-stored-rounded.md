@@ -14,3 +14,5 @@ A comparison still reads the rounded column. The first version did not, and `ONL
 **Open**, under `returned_decimal_is_rounded_early`: comparisons, and a view's value under `WITH ROLLUP` or under a `GROUP BY` that MySQL reads from the view's key.
 
 **Tests.** The script, and `testdata/typed_json_values.sql` of `TestGateway`.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

@@ -1,4 +1,4 @@
-# An `UPDATE` with `IN` or `EXISTS` read the key that it had assigned (partly open)
+# An `UPDATE` with `IN` or `EXISTS` read the key that it had assigned
 
 **Found by** an independent model tester: `update_with_subquery_reads_new_key` and `update_with_cascade_reads_new_key`. 23a1ea9f has it too.
 
@@ -16,3 +16,5 @@ By an independent reading, so it does for `k IN (2)`, `k <=> 2` and `k IS NULL`,
 An error there would reject each ordinary `SET a = a + 1, b = a` beside a subquery, although this answer is that of MySQL's manual and of its other plan.
 
 **Tests.** The scripts, and `testdata/cascaded_reads.sql` of `TestGateway`.
+
+**Later.** [One rule](../plan-dependent-answers.md) has closed what this entry leaves open.

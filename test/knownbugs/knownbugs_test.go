@@ -138,7 +138,7 @@ func TestFixedBugs(t *testing.T) {
 
 func TestDocsNameEveryReproduction(t *testing.T) {
 	var docs []byte
-	for _, path := range []string{"README.md", "docs/known-issues.md", "docs/guarantees.md"} {
+	for _, path := range []string{"README.md", "docs/known-issues.md", "docs/guarantees.md", "CHANGELOG.md"} {
 		page, err := os.ReadFile("../../" + path)
 		require.NoError(t, err)
 		docs = append(docs, page...)
