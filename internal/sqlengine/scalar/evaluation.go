@@ -37,6 +37,7 @@ const (
 	codeBinaryJSON         sqlerror.Code = 3144
 	codeInvalidJSONType    sqlerror.Code = 3146
 	codeInvalidJSONCast    sqlerror.Code = 3156
+	codeJSONKeyTooBig      sqlerror.Code = 3151
 	codeJSONTooDeep        sqlerror.Code = 3157
 	codeJSONNullKey        sqlerror.Code = 3158
 	codeRegexpTimeout      sqlerror.Code = 3699

@@ -45,7 +45,23 @@ func DecodeJSON(field []byte) (types.JSONDocument, error) {
 // EncodeJSON appends the stored form of a document, which is a JSON text that keeps the types of numbers, dates and times.
 func EncodeJSON(ctx context.Context, destination []byte, document sql.JSONWrapper) ([]byte, error) {
 	element, err := document.ToInterface(ctx)
-	return appendJSON(destination, element, true), err
+	encoded := appendJSON(destination, element, true)
+	// The binlog's format cannot hold such a key.
+	if len(encoded)-len(destination) > math.MaxUint16 && hasLongJSONKey(element) {
+		return nil, codeJSONKeyTooBig.New("The JSON object contains a key name that is too long: expected at most %d bytes", math.MaxUint16)
+	}
+	return encoded, err
+}
+
+func hasLongJSONKey(element any) bool {
+	object, _ := element.(map[string]any)
+	for key, member := range object {
+		if len(key) > math.MaxUint16 || hasLongJSONKey(member) {
+			return true
+		}
+	}
+	array, _ := element.([]any)
+	return slices.ContainsFunc(array, hasLongJSONKey)
 }
 
 func parseJSON(ctx context.Context, text []byte, isStored bool, maxDepth int) (document types.JSONDocument, err error) {
