@@ -24,8 +24,8 @@ type alteration struct {
 
 // listAlterations returns the clauses of each ALTER TABLE. Without origins, only the indexes can differ in more than
 // the names that follow a renamed table or column, which MySQL changes by itself.
-func listAlterations(printer *Printer, difference *pb.TableDifference) [][]string {
-	change := alteration{printer: printer, before: difference.Before, after: printer.codec.Descriptor, origins: difference.Origins}
+func listAlterations(printer *Printer, before *pb.Table, difference *pb.TableDifference) [][]string {
+	change := alteration{printer: printer, before: before, after: printer.codec.Descriptor, origins: difference.Origins}
 	if len(change.origins) > 0 {
 		change.addColumns()
 		change.addPrimaryKey()
@@ -134,10 +134,10 @@ func (change *alteration) addPrimaryKey() {
 	if change.keepsParts(change.before.PrimaryKey, change.after.PrimaryKey) {
 		return
 	}
-	if !hasRowID(change.before) {
+	if len(change.before.PrimaryKey) > 0 {
 		change.addClause("DROP PRIMARY KEY")
 	}
-	if !hasRowID(change.after) {
+	if len(change.after.PrimaryKey) > 0 {
 		change.addClause("ADD PRIMARY KEY", formatKeyParts(change.after, change.after.PrimaryKey))
 	}
 }

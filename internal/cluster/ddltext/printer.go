@@ -60,7 +60,7 @@ func (printer *Printer) FormatTable(indexes []*pb.Index, nextValue string) strin
 	for columnIndex := range printer.columns {
 		clauses = append(clauses, printer.FormatColumn(columnIndex, table.Columns[columnIndex]))
 	}
-	if !hasRowID(table) {
+	if len(table.PrimaryKey) > 0 && !hasRowID(table) {
 		clauses = append(clauses, "PRIMARY KEY "+formatKeyParts(table, table.PrimaryKey))
 	}
 	for _, index := range indexes {

@@ -10,7 +10,6 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlparse"
 )
@@ -93,11 +92,11 @@ func (statements *statementList) addTable(difference *pb.TableDifference) error 
 	if difference.After == nil {
 		return nil
 	}
-	printer, err := newReplicaPrinter(difference.After)
+	codec, err := makeReplicaDefinition(difference.After)
 	if err != nil {
 		return err
 	}
-	after := printer.codec.Descriptor
+	printer, after := NewPrinter(sql.NewEmptyContext(), codec), codec.Descriptor
 	if before == nil || isRecreated {
 		statements.addText(after.Database, printer.FormatTable(after.Indexes, ""))
 		return nil
@@ -105,24 +104,14 @@ func (statements *statementList) addTable(difference *pb.TableDifference) error 
 	if difference.HasBulkRows {
 		statements.addText(after.Database, "TRUNCATE TABLE "+sqlparse.QuoteIdentifier(after.Name))
 	}
-	for _, clauses := range listAlterations(printer, difference) {
+	oldCodec, err := makeReplicaDefinition(before)
+	if err != nil {
+		return err
+	}
+	for _, clauses := range listAlterations(printer, oldCodec.Descriptor, difference) {
 		if clauses = slices.DeleteFunc(clauses, func(clause string) bool { return clause == "" }); len(clauses) > 0 {
 			statements.addText(after.Database, "ALTER TABLE "+sqlparse.QuoteIdentifier(after.Name)+" "+strings.Join(clauses, ", "))
 		}
 	}
 	return nil
-}
-
-// newReplicaPrinter omits the hash shards. MySQL's partitions would forbid foreign keys, and most unique indexes.
-func newReplicaPrinter(descriptor *pb.Table) (*Printer, error) {
-	table := descriptor.CloneVT()
-	table.ShardCount = 0
-	for _, index := range table.Indexes {
-		index.ShardCount = 0
-	}
-	codec, err := rowcodec.NewTable(table)
-	if err != nil {
-		return nil, err
-	}
-	return NewPrinter(sql.NewEmptyContext(), codec), nil
 }

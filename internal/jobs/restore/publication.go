@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/clusterversion"
@@ -143,7 +144,7 @@ func releaseTables(ctx context.Context, driver *owner.Driver) error {
 
 // publishViews omits a view whose name is taken, as by an earlier attempt, or whose database has been dropped since.
 func publishViews(ctx context.Context, driver *owner.Driver, views []*pb.View) error {
-	for _, view := range views {
+	for _, view := range sortViews(views) {
 		conditions, operations, err := driver.Catalog.PrepareView(ctx, catalog.View{}, view)
 		if err == nil {
 			err = driver.WriteJob(ctx, driver.Job.CloneVT(), conditions, operations...)
@@ -153,6 +154,31 @@ func publishViews(ctx context.Context, driver *owner.Driver, views []*pb.View) e
 		}
 	}
 	return nil
+}
+
+// sortViews puts each view after those that it reads, which a MySQL replica needs.
+func sortViews(views []*pb.View) (sorted []*pb.View) {
+	makeKey := func(database, name string) [2]string {
+		return [2]string{strings.ToLower(database), strings.ToLower(name)}
+	}
+	remaining := map[[2]string]*pb.View{}
+	for _, view := range views {
+		remaining[makeKey(view.Database, view.Name)] = view
+	}
+	var addView func(database, name string)
+	addView = func(database, name string) {
+		if view := remaining[makeKey(database, name)]; view != nil {
+			delete(remaining, makeKey(database, name))
+			for _, source := range view.Sources {
+				addView(source.Database, source.Name)
+			}
+			sorted = append(sorted, view)
+		}
+	}
+	for _, view := range views {
+		addView(view.Database, view.Name)
+	}
+	return sorted
 }
 
 // publishAccounts writes nothing if the cluster has an account that is not from an earlier attempt.
