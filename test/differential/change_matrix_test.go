@@ -14,12 +14,14 @@ import (
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/operator/localcluster/mysqltest"
+	"rangefill/internal/operator/localcluster/replicatest"
 	"rangefill/internal/operator/sqlclient"
 )
 
 var (
-	firstMatrixCase = flag.Int("first-matrix-case", 0, "the first case of TestChangeMatrix")
-	matrixStep      = flag.Int("matrix-step", 53, "every n-th case of TestChangeMatrix runs; 1 = all")
+	firstMatrixCase  = flag.Int("first-matrix-case", 0, "the first case of TestChangeMatrix")
+	matrixStep       = flag.Int("matrix-step", 53, "every n-th case of TestChangeMatrix runs; 1 = all")
+	hasMatrixReplica = flag.Bool("matrix-replica", false, "a MySQL replica follows TestChangeMatrix")
 )
 
 const matrixStrings = "'abcd'|'ab'|'abcde1'|'abcde2'|'AB'|'ab '"
@@ -63,14 +65,19 @@ func TestChangeMatrix(t *testing.T) {
 	reference, err := sql.Open("mysql", mysqltest.StartServer(t).FormatDSN())
 	require.NoError(t, err)
 	defer reference.Close()
-	gateway := clustertest.OpenDatabase(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
+	gateway := clustertest.OpenDatabase(t, cluster)
+	var replica *replicatest.Replica
+	if *hasMatrixReplica {
+		replica = replicatest.FollowEmptyCluster(t, cluster)
+	}
 	var group errgroup.Group
 	var counts changeCounts
 	group.SetLimit(*workerCount)
 	for caseIndex := *firstMatrixCase; caseIndex < len(matrixTypes)*len(matrixRoles)*len(matrixClauses); caseIndex += *matrixStep {
 		group.Go(func() error {
 			t.Run(fmt.Sprint("case-", caseIndex), func(t *testing.T) {
-				(&matrixTrial{changeTrial: changeTrial{T: t, counts: &counts}}).runCase(caseIndex, reference, gateway)
+				(&matrixTrial{changeTrial: changeTrial{T: t, counts: &counts}, replica: replica}).runCase(caseIndex, reference, gateway)
 			})
 			return nil
 		})
@@ -84,6 +91,8 @@ func TestChangeMatrix(t *testing.T) {
 type matrixTrial struct {
 	changeTrial
 	literals []string
+	// replica is nil without -matrix-replica.
+	replica *replicatest.Replica
 }
 
 func (trial *matrixTrial) tryStatement(sessionIndex int, text string) uint16 {
@@ -104,6 +113,7 @@ func (trial *matrixTrial) runCase(caseIndex int, reference, gateway *sql.DB) {
 	trial.queryRows(2, fmt.Sprint("USE rewritten", caseIndex))
 	var expected []string
 	var expectedError uint16
+	var exceedsLimit bool
 	for sessionIndex, suffix := range []string{"", "", ", FORCE"} {
 		defer trial.tryStatement(sessionIndex, "DROP DATABASE "+trial.queryRows(sessionIndex, "SELECT DATABASE()")[0][0])
 		if trial.tryStatement(sessionIndex, creation) != 0 {
@@ -123,11 +133,16 @@ func (trial *matrixTrial) runCase(caseIndex int, reference, gateway *sql.DB) {
 			trial.countFailure(number, expectedError)
 		case sessionIndex == 1 && slices.Contains(limitErrors, expectedError):
 			// The rewrite must still agree.
-			expected, expectedError = trial.observeWrites(1), 0
+			expected, expectedError, exceedsLimit = trial.observeWrites(1), 0, true
 		default:
 			require.Zero(trial, expectedError, "session=%d", sessionIndex)
 			require.Equal(trial, expected, trial.observeWrites(sessionIndex), "session=%d", sessionIndex)
 			trial.counts.applied.Add(1)
+			if database := trial.queryRows(sessionIndex, "SELECT DATABASE()")[0][0]; trial.replica != nil && exceedsLimit {
+				trial.replica.RequireEqualRows(trial, gateway, database)
+			} else if trial.replica != nil {
+				trial.replica.RequireEqualDatabase(trial, gateway, database)
+			}
 		}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"rangefill/internal/operator/localcluster/replicatest"
 	"rangefill/internal/operator/sqlclient"
 )
 
@@ -36,7 +37,7 @@ type foreignKeyTrial struct {
 }
 
 // checkForeignKeys runs testdata/foreign_keys.sql, and random writes and changes on tables with random foreign keys.
-func checkForeignKeys(t *testing.T, reference, gateway *sql.DB) {
+func checkForeignKeys(t *testing.T, reference, gateway *sql.DB, replica *replicatest.Replica) {
 	var group errgroup.Group
 	group.SetLimit(2 * *workerCount)
 	startTrial := func(database string, seed uint64, run func(*foreignKeyTrial)) {
@@ -45,6 +46,7 @@ func checkForeignKeys(t *testing.T, reference, gateway *sql.DB) {
 				trial := &foreignKeyTrial{changeTrial: changeTrial{T: t, changeGenerator: changeGenerator{schema: newSchema(seed)}}, database: database, outcomeCounts: map[uint16]int{}}
 				trial.openSessions(database, reference, gateway)
 				run(trial)
+				replica.RequireEqualDatabase(t, gateway, database)
 			})
 			return nil
 		})

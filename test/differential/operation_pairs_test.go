@@ -6,6 +6,7 @@ import (
 	"database/sql"
 	"database/sql/driver"
 	"encoding/json"
+	"errors"
 	"flag"
 	"fmt"
 	"net/http"
@@ -21,13 +22,15 @@ import (
 	"rangefill/internal/cluster/node"
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
+	"rangefill/internal/operator/localcluster/replicatest"
 	"rangefill/internal/operator/sqlclient"
 	"rangefill/internal/platform/faults"
 )
 
 var (
-	firstPair = flag.Int("first-pair", 51, "the first ordered pair of TestOperationPairs")
-	pairStep  = flag.Int("pair-step", 127, "every n-th ordered pair runs; 1 = all")
+	firstPair      = flag.Int("first-pair", 51, "the first ordered pair of TestOperationPairs")
+	pairStep       = flag.Int("pair-step", 127, "every n-th ordered pair runs; 1 = all")
+	killsPublisher = flag.Bool("pair-kills", false, "kill and restart the node that holds the first operation, instead of releasing it")
 )
 
 const (
@@ -65,11 +68,11 @@ var pairOperations = []string{
 }
 
 // TestOperationPairs holds one schema operation before each of its publications, and runs another. Both must end, a locked
-// definition must stay, and the tables must restore with their constraints.
+// definition must stay, the tables must restore with their constraints, and a MySQL replica must have the same ones.
 func TestOperationPairs(t *testing.T) {
 	t.Parallel()
 	cluster := clustertest.Start(t, localcluster.Config{BinaryPath: clustertest.BuildBinary(t, "faultinject"), MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
-	trial := pairTrial{cluster: cluster}
+	trial := pairTrial{cluster: cluster, replica: replicatest.FollowEmptyCluster(t, cluster)}
 	for gatewayIndex, address := range cluster.GetAddresses(node.RoleGateway) {
 		pool, err := sqlclient.Open([]string{address}, cluster.CertsDirectory, func(config *mysql.Config) { trial.password = config.Passwd })
 		require.NoError(t, err)
@@ -98,6 +101,7 @@ func TestOperationPairs(t *testing.T) {
 type pairTrial struct {
 	*testing.T
 	cluster            *localcluster.Cluster
+	replica            *replicatest.Replica
 	pools              [2]*sql.DB
 	password, database string
 }
@@ -154,15 +158,43 @@ func (trial pairTrial) runPair(first, second string, publisher localcluster.Node
 			time.Sleep(5 * time.Millisecond)
 		}
 	}
+	isKilled := isHeld && *killsPublisher
+	if isKilled {
+		require.NoError(trial, errors.Join(trial.cluster.KillNode(publisher.Name), trial.cluster.StartNode(ctx, publisher.Name)))
+	}
 	release()
 	close(released)
+	if isKilled {
+		trial.finishKilledPair(ctx, results, publisher)
+		return true
+	}
 	require.NoError(trial, <-results, "first=%q second=%q", first, second)
 	if isHeld {
 		require.NoError(trial, <-results, "first=%q second=%q", first, second)
+		trial.replica.RequireEqualDatabase(trial, trial.pools[1], trial.database)
 		trial.restoreTables(ctx, fmt.Sprintf("first=%q second=%q", first, second))
 	}
 	trial.openSession(ctx, 1, "DROP DATABASE "+trial.database)
 	return isHeld
+}
+
+// finishKilledPair compares the tables with the replica's once the cluster has finished or undone what the kill has interrupted.
+func (trial pairTrial) finishKilledPair(ctx context.Context, results <-chan error, publisher localcluster.Node) {
+	failures := slices.DeleteFunc([]error{<-results, <-results}, func(err error) bool { return err == nil })
+	if publisher.Role == node.RoleGateway && len(failures) > 0 {
+		require.True(trial, len(failures) == 1 && (errors.Is(failures[0], mysql.ErrInvalidConn) || errors.Is(failures[0], driver.ErrBadConn)), "%v", failures)
+	} else {
+		require.Empty(trial, failures)
+	}
+	require.Eventually(trial, func() bool {
+		tables := fmt.Sprint(replicatest.QueryRows(trial, trial.pools[1], "SHOW TABLES FROM "+trial.database))
+		jobs := replicatest.QueryRows(trial, trial.pools[1], "SELECT id FROM rangefill.jobs WHERE state IN ('queued', 'running', 'rolling_back') AND kind <> 'binlog'")
+		trial.replica.WaitForSource(trial, trial.pools[1])
+		return len(jobs) == 0 && !strings.Contains(tables, "_rangefill_copy") && tables == fmt.Sprint(replicatest.QueryRows(trial, trial.replica, "SHOW TABLES FROM "+trial.database))
+	}, pairTimeout, 100*time.Millisecond)
+	trial.replica.RequireEqualDatabase(trial, trial.pools[1], trial.database)
+	trial.restoreTables(ctx, "after the kill")
+	trial.openSession(ctx, 1, "DROP DATABASE "+trial.database)
 }
 
 // indexClausePattern matches what an index job may change under a lock.

@@ -21,6 +21,7 @@ import (
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
 	"rangefill/internal/operator/localcluster/mysqltest"
+	"rangefill/internal/operator/localcluster/replicatest"
 	"rangefill/internal/operator/sqlclient"
 	"rangefill/internal/platform/concurrency"
 )
@@ -32,13 +33,14 @@ var (
 )
 
 // TestTableChanges runs random ALTER TABLE statements between writes, while ranges split, merge, move and compact.
+// A MySQL replica follows.
 func TestTableChanges(t *testing.T) {
 	t.Parallel()
 	reference, err := sql.Open("mysql", mysqltest.StartServer(t).FormatDSN())
 	require.NoError(t, err)
 	defer reference.Close()
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 2, GatewayCount: 2, Flags: map[node.Role][]string{node.RoleMeta: {"--gc-retention=1s"}}})
-	gateway := clustertest.OpenDatabase(t, cluster)
+	gateway, replica := clustertest.OpenDatabase(t, cluster), replicatest.FollowEmptyCluster(t, cluster)
 	faultContext, stopFaults := context.WithCancel(t.Context())
 	var faults, trials sync.WaitGroup
 	faults.Go(func() {
@@ -53,14 +55,16 @@ func TestTableChanges(t *testing.T) {
 			t.Run(fmt.Sprint("seed-", *firstSeed+seed), func(t *testing.T) {
 				current := &changeTrial{T: t, changeGenerator: changeGenerator{schema: newSchema(*firstSeed + seed)}, counts: &counts}
 				current.runChanges(fmt.Sprint("changes", *firstSeed+seed), reference, gateway)
+				replica.RequireEqualDatabase(t, gateway, fmt.Sprint("changes", *firstSeed+seed))
 			})
 		})
 	}
-	trials.Go(func() { t.Run("foreign_keys", func(t *testing.T) { checkForeignKeys(t, reference, gateway) }) })
+	trials.Go(func() { t.Run("foreign_keys", func(t *testing.T) { checkForeignKeys(t, reference, gateway, replica) }) })
 	t.Run("types", func(t *testing.T) { checkTypeChanges(t, reference) })
 	trials.Wait()
 	stopFaults()
 	faults.Wait()
+	replica.WaitForSource(t, gateway)
 	output, err := exec.CommandContext(t.Context(), clustertest.BuildBinary(t), "range", "check", "--dir", cluster.Directory).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	t.Logf("changes: applied_count=%d equal_error_count=%d other_error_count=%d rejected_count=%d", counts.applied.Load(), counts.equalErrors.Load(), counts.otherErrors.Load(), counts.rejected.Load())

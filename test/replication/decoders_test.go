@@ -21,7 +21,6 @@ import (
 
 	"rangefill/internal/operator/localcluster"
 	"rangefill/internal/operator/localcluster/clustertest"
-	"rangefill/internal/operator/localcluster/mysqltest"
 	"rangefill/internal/operator/localcluster/replicatest"
 )
 
@@ -35,8 +34,9 @@ const eventTimeout = time.Minute
 // TestClientsDecodeEveryType runs the same statements on MySQL and on a cluster, and compares what each client reads from the two binlogs.
 func TestClientsDecodeEveryType(t *testing.T) {
 	t.Parallel()
-	reference := openServer(t, mysqltest.StartSource(t))
 	cluster := clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1})
+	replica := replicatest.StartReplica(t, cluster)
+	reference := server{replica.DB, replica.Config}
 	replicatest.EnableBinlog(t, cluster)
 	gateway := openGateway(t, cluster, 0)
 	statements := valueGenerator{rand.New(rand.NewPCG(*seed, 0))}.listStatements(*valueRowCount)
@@ -61,7 +61,6 @@ func TestClientsDecodeEveryType(t *testing.T) {
 	}
 	t.Run("replica", func(t *testing.T) {
 		executeStatements(t, reference, "DROP DATABASE typed")
-		replica := replicatest.AttachReplica(reference.DB, reference.config, cluster)
 		replica.FollowGateway(t, 0)
 		replica.RequireEqualDatabase(t, gateway, "typed")
 	})

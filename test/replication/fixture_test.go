@@ -61,13 +61,17 @@ func executeStatements(t *testing.T, session replicatest.Querier, statements ...
 	}
 }
 
-// tryProgram runs one of MySQL's client programs against the server.
-func (server server) tryProgram(t *testing.T, name, input string, arguments ...string) (output, errorOutput string, _ error) {
+// makeCommand prepares one of MySQL's client programs, which ends with the test.
+func (server server) makeCommand(t *testing.T, name string, arguments ...string) *exec.Cmd {
 	options := []string{"--no-defaults", "--user=" + server.config.User, "--socket=" + server.config.Addr}
 	if host, port, err := net.SplitHostPort(server.config.Addr); err == nil {
 		options = append(options[:2], "--host="+host, "--port="+port, "--password="+server.config.Passwd)
 	}
-	command := exec.CommandContext(t.Context(), mysqltest.FindProgram(name), append(options, arguments...)...)
+	return exec.CommandContext(t.Context(), mysqltest.FindProgram(name), append(options, arguments...)...)
+}
+
+func (server server) tryProgram(t *testing.T, name, input string, arguments ...string) (output, errorOutput string, _ error) {
+	command := server.makeCommand(t, name, arguments...)
 	var errorText strings.Builder
 	command.Stdin, command.Stderr = strings.NewReader(input), &errorText
 	data, err := command.Output()

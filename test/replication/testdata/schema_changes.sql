@@ -58,6 +58,8 @@ DELETE FROM parent WHERE parent_key = 4
 
 CREATE VIEW totals (owner, total) AS SELECT owner_id, COUNT(*) FROM child GROUP BY owner_id
 CREATE SQL SECURITY INVOKER VIEW joined AS SELECT c.*, total + 1, 'é' FROM child AS c JOIN totals ON owner = owner_id
+CREATE TABLE Cased (id INT, FOREIGN KEY (ID) REFERENCES CHANGED.CHILD (ID))
+INSERT INTO CASED VALUES (NULL)
 CREATE VIEW brief AS SELECT 1
 ALTER VIEW brief AS SELECT 2 AS two
 CREATE VIEW dropped AS SELECT 1

@@ -24,13 +24,13 @@ const startTimeout = 2 * time.Minute
 // the variable is unset and the PATH has no MySQL 8.4.
 func StartServer(t testing.TB) *mysql.Config {
 	t.Helper()
-	return StartWithOptions(t, "--skip-log-bin")
+	return startServer(t, "--skip-log-bin")
 }
 
-// StartSource is StartServer with a binlog that has GTIDs and all metadata.
-func StartSource(t testing.TB) *mysql.Config {
+// StartWithBinlog is StartServer for a source or a replica, with GTIDs and all metadata.
+func StartWithBinlog(t testing.TB) *mysql.Config {
 	t.Helper()
-	return StartWithOptions(t, "--gtid-mode=ON", "--enforce-gtid-consistency", "--binlog-row-metadata=FULL", "--sync-binlog=0")
+	return startServer(t, "--gtid-mode=ON", "--enforce-gtid-consistency", "--binlog-row-metadata=FULL", "--sync-binlog=0", "--replica-net-timeout=4")
 }
 
 // FindProgram returns the path of a client program of that server.
@@ -39,8 +39,7 @@ func FindProgram(name string) string {
 	return filepath.Join(filepath.Dir(server), name)
 }
 
-// StartWithOptions is StartServer with further options of mysqld, and with a binlog unless they disable it.
-func StartWithOptions(t testing.TB, options ...string) *mysql.Config {
+func startServer(t testing.TB, options ...string) *mysql.Config {
 	t.Helper()
 	configuredProgram := os.Getenv("RANGEFILL_MYSQLD")
 	program := cmp.Or(configuredProgram, "mysqld")

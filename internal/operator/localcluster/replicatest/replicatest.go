@@ -48,15 +48,10 @@ func EnableBinlog(t testing.TB, cluster *localcluster.Cluster, options ...string
 // StartReplica returns a server that follows nothing yet.
 func StartReplica(t testing.TB, cluster *localcluster.Cluster) *Replica {
 	t.Helper()
-	config := mysqltest.StartWithOptions(t, "--skip-log-bin", "--gtid-mode=ON", "--enforce-gtid-consistency", "--server-id=2", "--replica-net-timeout=4")
+	config := mysqltest.StartWithBinlog(t)
 	database, err := sql.Open("mysql", config.FormatDSN())
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = database.Close() })
-	return AttachReplica(database, config, cluster)
-}
-
-// AttachReplica is StartReplica for the server of mysqltest.StartSource.
-func AttachReplica(database *sql.DB, config *mysql.Config, cluster *localcluster.Cluster) *Replica {
 	return &Replica{DB: database, Config: config, cluster: cluster}
 }
 
@@ -166,11 +161,33 @@ func querySortedRows(t testing.TB, querier Querier, text string) [][]string {
 	return rows
 }
 
-// RequireEqualDatabase waits for source, and compares the names, the definitions and the rows of a database's tables and views.
+// RequireEqualRows waits for source, and compares the names, the columns and the rows of a database's tables and views. It returns the tables.
+func (replica *Replica) RequireEqualRows(t testing.TB, source Querier, database string) (tableNames []string) {
+	t.Helper()
+	replica.WaitForSource(t, source)
+	listing := "SHOW FULL TABLES FROM " + sqlparse.QuoteIdentifier(database)
+	tables := querySortedRows(t, source, listing)
+	require.Equal(t, tables, querySortedRows(t, replica, listing))
+	for _, table := range tables {
+		name := sqlparse.QuoteIdentifier(database) + "." + sqlparse.QuoteIdentifier(table[0])
+		if table[1] != "VIEW" {
+			tableNames = append(tableNames, name)
+		} else if !isReadable(t, source, name) {
+			continue
+		}
+		expectedNames, _ := queryTable(t, source, "SELECT * FROM "+name+" LIMIT 0")
+		actualNames, _ := queryTable(t, replica, "SELECT * FROM "+name+" LIMIT 0")
+		require.Equal(t, expectedNames, actualNames, "the columns of %s", name)
+		require.Equal(t, querySortedRows(t, source, "SELECT * FROM "+name), querySortedRows(t, replica, "SELECT * FROM "+name), "the rows of %s", name)
+	}
+	return tableNames
+}
+
+// RequireEqualDatabase is RequireEqualRows that also compares the definitions, which MySQL must accept.
 // The two servers spell definitions differently, so the replica also creates those of source in a database of its own.
 func (replica *Replica) RequireEqualDatabase(t testing.TB, source Querier, database string) {
 	t.Helper()
-	replica.WaitForSource(t, source)
+	tableNames := replica.RequireEqualRows(t, source, database)
 	session, err := replica.Conn(t.Context())
 	require.NoError(t, err)
 	// The connection keeps its variables, so it must not return to the pool.
@@ -179,20 +196,8 @@ func (replica *Replica) RequireEqualDatabase(t testing.TB, source Querier, datab
 	for _, text := range []string{"SET foreign_key_checks = 0, sql_mode = ''", "CREATE DATABASE " + copyName, "USE " + copyName} {
 		QueryRows(t, session, text)
 	}
-	listing := "SHOW FULL TABLES FROM " + sqlparse.QuoteIdentifier(database)
-	tables := querySortedRows(t, source, listing)
-	require.Equal(t, tables, querySortedRows(t, session, listing))
-	for _, table := range tables {
-		name := sqlparse.QuoteIdentifier(database) + "." + sqlparse.QuoteIdentifier(table[0])
-		if table[1] != "VIEW" {
-			QueryRows(t, session, shardPattern.ReplaceAllString(QueryRows(t, source, "SHOW CREATE TABLE "+name)[0][1], ""))
-		} else if !isReadable(t, source, name) {
-			continue
-		}
-		expectedNames, _ := queryTable(t, source, "SELECT * FROM "+name+" LIMIT 0")
-		actualNames, _ := queryTable(t, session, "SELECT * FROM "+name+" LIMIT 0")
-		require.Equal(t, expectedNames, actualNames, "the columns of %s", name)
-		require.Equal(t, querySortedRows(t, source, "SELECT * FROM "+name), querySortedRows(t, session, "SELECT * FROM "+name), "the rows of %s", name)
+	for _, name := range tableNames {
+		QueryRows(t, session, shardPattern.ReplaceAllString(QueryRows(t, source, "SHOW CREATE TABLE "+name)[0][1], ""))
 	}
 	for _, text := range definitionQueries {
 		require.Equal(t, querySortedRows(t, session, fmt.Sprintf(text, "'"+copyName+"'")), querySortedRows(t, session, fmt.Sprintf(text, sqlparse.QuoteString(database))), strings.TrimSpace(text))
