@@ -155,6 +155,52 @@ func encodeNullableWords(output []byte, fields *block.Vector, mask byte) bool {
 	return true
 }
 
+// DecodeWords replaces values with one of the fields of DecodeParts, for a block of entries. It reports false, and
+// leaves values undefined, unless every part has wordBytes.
+func (keyspace *Keyspace) DecodeWords(values, entries *block.Vector, partIndex int) bool {
+	entryBytes, wordOffset := keyspace.prefixLength, 0
+	for index, part := range keyspace.storedParts {
+		if part.format.Width != wordBytes {
+			return false
+		} else if part.format.IsNullable {
+			entryBytes++
+		}
+		if index == partIndex {
+			wordOffset = entryBytes
+		}
+		entryBytes += wordBytes
+	}
+	data, width, isUniform := entries.GetUniform()
+	if !isUniform || width != entryBytes {
+		return false
+	}
+	part := keyspace.storedParts[partIndex]
+	values.Reset()
+	for remainingCount := entries.Len(); remainingCount > 0; {
+		count := remainingCount
+		for row := 0; part.format.IsNullable && row < count; row++ {
+			if data[row*width+wordOffset-1]^part.getMask() == nullMarker {
+				count = row
+			}
+		}
+		if count == 0 {
+			values.Append(nil)
+			count = 1
+		} else {
+			gatherWords(values.ExtendUniform(count, wordBytes), data[wordOffset:], width, part.getMask())
+		}
+		data, remainingCount = data[count*width:], remainingCount-count
+	}
+	return true
+}
+
+func gatherWords(output, data []byte, stride int, mask byte) {
+	wordMask := uint64(mask) * 0x0101010101010101
+	for row := range len(output) / wordBytes {
+		binary.LittleEndian.PutUint64(output[row*wordBytes:], binary.LittleEndian.Uint64(data[row*stride:])^wordMask)
+	}
+}
+
 func (columns *columnEncoder) addOriginals(part *Part, fields *block.Vector) {
 	data, _, _ := fields.GetUniform()
 	columns.encoding = slices.Grow(columns.encoding[:0], len(data))

@@ -161,6 +161,7 @@ func (compiled *compiledExpression) acquireEvaluator() (*evaluator, error) {
 	if err == nil && compiled.isDefault {
 		err = compiled.bindDefault(current)
 	} else if column := compiled.assignedColumn; err == nil && column != nil {
+		current.kernel = compileAssignmentKernel(current.ctx, current.root, current.kernel, column)
 		current.root, err = scalar.NewAssignment(current.ctx, current.root, column.Descriptor.Name, column.Type)
 	}
 	if err == nil && compiled.isIndexable {
@@ -253,12 +254,13 @@ func (part *KeyPart) HasColumnNullability() bool {
 }
 
 // IsComputedBy reports whether a query's expression over the table's columns is the part's column
-// or expression.
+// or expression, or compares exactly like it.
 func (part *KeyPart) IsComputedBy(ctx *sql.Context, candidate sql.Expression) bool {
+	if part.HasExactSubstitution() && part.IsSubstituteOf(ctx, candidate) {
+		return true
+	}
 	if part.expression != nil {
-		// The collation of the session can change that of a function's result.
-		return part.expression.reference != nil && scalar.IsSameExpression(ctx, part.expression.reference, candidate) &&
-			scalar.GetTextCollation(candidate.Type(ctx)) == scalar.GetTextCollation(part.Column.Type)
+		return part.isSameExpression(ctx, part.expression.reference, candidate)
 	}
 	field, ok := candidate.(*expression.GetField)
 	return ok && !part.Column.Descriptor.IsHidden && field.Name() == part.Column.Descriptor.Name

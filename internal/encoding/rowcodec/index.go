@@ -150,9 +150,37 @@ func (encoder *IndexEncoder) appendColumnEntries(entries *block.Vector, rows pro
 
 // IsCovered reports whether entries hold the complete value of a column.
 func (encoder *IndexEncoder) IsCovered(columnIndex int) bool {
-	return slices.ContainsFunc(encoder.entryParts, func(part *KeyPart) bool {
+	return encoder.findCoveringPart(columnIndex) >= 0
+}
+
+func (encoder *IndexEncoder) findCoveringPart(columnIndex int) (partIndex int) {
+	return slices.IndexFunc(encoder.entryParts, func(part *KeyPart) bool {
 		return part.IsWholeColumn() && int(part.Descriptor.ColumnIndex) == columnIndex
 	})
+}
+
+// DecodeEntries sets rows.Fields[i] to the covered column columnIndexes[i] of the entries in rows.Keys.
+func (encoder *IndexEncoder) DecodeEntries(rows *block.Rows, columnIndexes []int) error {
+	isDecoded := true
+	for field, columnIndex := range columnIndexes {
+		isDecoded = isDecoded && encoder.DecodeWords(&rows.Fields[field], &rows.Keys, encoder.findCoveringPart(columnIndex))
+	}
+	if isDecoded {
+		return nil
+	}
+	for field := range columnIndexes {
+		rows.Fields[field].Reset()
+	}
+	fields := make([][]byte, len(encoder.table.Columns))
+	for row := range rows.Len() {
+		if err := encoder.DecodeEntry(fields, rows.Keys.At(row)); err != nil {
+			return err
+		}
+		for field, columnIndex := range columnIndexes {
+			rows.Fields[field].Append(fields[columnIndex])
+		}
+	}
+	return nil
 }
 
 // DecodeEntry sets fields[i] for every covered column i. The fields may alias entry.

@@ -67,6 +67,9 @@ func compileKernel(ctx *sql.Context, node sql.Expression) kernel {
 		}
 		return nil
 	}
+	if converted := compileConversionKernel(ctx, call); converted != nil {
+		return converted
+	}
 	var inputs []kernel
 	for _, operand := range operands {
 		if inputs = append(inputs, compileKernel(ctx, operand)); inputs[len(inputs)-1] == nil {

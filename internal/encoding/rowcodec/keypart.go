@@ -24,8 +24,9 @@ type KeyPart struct {
 	*keycodec.Part
 	Descriptor *pb.KeyPart
 	// Column gives the type of the part's values. For an expression it is not a column of the table.
-	Column     *Column
-	expression *compiledExpression
+	Column       *Column
+	expression   *compiledExpression
+	substitution substitution
 }
 
 func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, error) {
@@ -65,6 +66,7 @@ func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, 
 	if part.Part, err = keycodec.NewPart(format); err != nil {
 		return nil, fmt.Errorf("column %s: collation %s is not supported: %w", column.Name, column.Collation, err)
 	}
+	part.substitution = part.findSubstitution(table, key.Encoding)
 	return part, nil
 }
 

@@ -98,8 +98,35 @@ func (projection *Projection) NeedsKeys() bool {
 // HasVirtualColumn reports whether DecodeColumns evaluates an expression.
 func (projection *Projection) HasVirtualColumn() bool { return len(projection.virtualColumns) > 0 }
 
+// tryKernels reports false unless kernels compute the virtual columns of all rows.
+func (projection *Projection) tryKernels(rowKeys *block.Vector) bool {
+	for _, computed := range projection.virtualColumns {
+		current, err := computed.acquireEvaluator()
+		if err != nil {
+			return false
+		}
+		defer computed.evaluators.Put(current)
+		if current.kernel == nil {
+			return false
+		}
+		input := projectedRows{&block.Rows{Keys: *rowKeys}, slices.Compact(slices.Sorted(slices.Values(computed.columnIndexes)))}
+		for _, columnIndex := range input.columnIndexes {
+			input.Fields = append(input.Fields, *projection.vectors[columnIndex])
+		}
+		values := current.kernel(input)
+		if values == nil || values.HasNull() && !computed.column.Descriptor.IsNullable {
+			return false
+		}
+		projection.resetBuffer(computed.columnIndex).AppendRange(values, 0, values.Len())
+	}
+	return true
+}
+
 func (projection *Projection) computeVirtualColumns(rowKeys *block.Vector) error {
 	if !projection.HasVirtualColumn() {
+		return nil
+	}
+	if projection.tryKernels(rowKeys) {
 		return nil
 	}
 	for _, computed := range projection.virtualColumns {

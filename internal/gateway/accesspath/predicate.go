@@ -75,23 +75,38 @@ func (analysis partAnalysis) restrictOne(predicate sql.Expression) restriction {
 			return restrictToNonNull(analysis.part)
 		}
 	}
-	bounds := scalar.ListBounds(predicate, analysis.isPart)
+	bounds, restrictBound := scalar.ListBounds(predicate, analysis.isPart), analysis.restrictBound
+	if len(bounds) == 0 {
+		bounds, restrictBound = scalar.ListBounds(predicate, analysis.isShortenedByPart), analysis.restrictShortenedBound
+	} else if bounds[0].IsPattern && analysis.part.IsSubstituteOf(analysis.ctx, predicate.Children()[0]) {
+		// A pattern sees the trailing spaces that a generated column may drop.
+		return restriction{}
+	}
 	if len(bounds) == 0 {
 		return restriction{}
 	}
 	if len(bounds) == 1 {
-		return analysis.restrictBound(bounds[0])
+		return restrictBound(bounds[0])
 	}
 	alternatives := make([]restriction, len(bounds))
 	for index, bound := range bounds {
-		alternatives[index] = analysis.restrictBound(bound)
+		alternatives[index] = restrictBound(bound)
 	}
 	return mergeRestrictions(alternatives...)
 }
 
 // isPart reports whether candidate computes the key part from this table's row.
 func (analysis partAnalysis) isPart(candidate sql.Expression) bool {
-	return analysis.part.IsComputedBy(analysis.ctx, candidate) && !transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
+	return analysis.part.IsComputedBy(analysis.ctx, candidate) && analysis.readsOnlyTable(candidate)
+}
+
+// isShortenedByPart reports whether the key part holds the text of candidate for this table's row, or a prefix of it.
+func (analysis partAnalysis) isShortenedByPart(candidate sql.Expression) bool {
+	return analysis.part.IsSubstituteOf(analysis.ctx, candidate) && analysis.readsOnlyTable(candidate)
+}
+
+func (analysis partAnalysis) readsOnlyTable(candidate sql.Expression) bool {
+	return !transform.InspectExpr(analysis.ctx, candidate, func(_ *sql.Context, node sql.Expression) bool {
 		field, ok := node.(*expression.GetField)
 		return ok && !analysis.query.ColumnIDs.Contains(field.Id())
 	})
@@ -106,6 +121,19 @@ func (analysis partAnalysis) restrictBound(bound scalar.Bound) restriction {
 	default:
 		return restrictValue(analysis.ctx, analysis.part, bound, value)
 	}
+}
+
+func (analysis partAnalysis) restrictShortenedBound(bound scalar.Bound) restriction {
+	value, isConstant := analysis.evaluateConstant(bound.Value)
+	if text, isText := value.(string); isText {
+		value, isConstant = analysis.part.ShortenBound(text)
+	} else if value != nil {
+		return restriction{}
+	}
+	if bound.AllowsEqual = true; !isConstant || bound.IsPattern {
+		return restriction{}
+	}
+	return restrictValue(analysis.ctx, analysis.part, bound, value)
 }
 
 // restrictPattern handles the constant prefix of a LIKE pattern.

@@ -31,6 +31,8 @@ type definition struct {
 	readsClock, isVolatile bool
 	// acceptsZeroDate is set if compute handles 0000-00-00 from a DATE or DATETIME operand.
 	acceptsZeroDate bool
+	// maxLength is the most characters that a cast to a string, or JSON_VALUE with RETURNING CHAR, returns.
+	maxLength int
 	// format prints a call as SQL, if that is not name(arguments).
 	format func(arguments []string) string
 }

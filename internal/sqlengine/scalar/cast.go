@@ -68,11 +68,24 @@ func (binder binder) bindCast(target *ast.ConvertType, arguments []sql.Expressio
 		}
 		arguments = []sql.Expression{binder.printTemporalParameter(arguments[0], temporalParameterText)}
 		name, function = selectValue(collation == sql.Collation_binary, "binary", "char"), defineStringCast(collation, parseLength(target.Length, -1))
+		function.maxLength = parseLength(target.Length, math.MaxInt)
 	default:
 		return nil, sqlerror.NewNotSupported("CAST to %s; use the function %[1]s", strings.ToUpper(name))
 	}
 	cast := *function
 	return binder.bindCall("cast to "+name, cast.setSyntax("cast(%s as "+ast.String(target)+")"), arguments)
+}
+
+// SplitStringCast returns the operand of CAST(operand AS CHAR(maxLength)) in utf8mb4, which may have a COLLATE.
+func SplitStringCast(source sql.Expression) (operand sql.Expression, maxLength int, isCast bool) {
+	bound, isCall := source.(*call)
+	if isCall && bound.name == "collate" {
+		bound, isCall = bound.operands[0].source.(*call)
+	}
+	if !isCall || bound.name != "cast to char" || bound.result.collation.CharacterSet() != sql.CharacterSet_utf8mb4 {
+		return nil, 0, false
+	}
+	return bound.operands[0].source, bound.function.maxLength, true
 }
 
 // findDefaultCollation returns the collation of the connection for an empty characterSetName.

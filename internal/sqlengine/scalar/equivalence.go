@@ -103,8 +103,10 @@ func isSameNode(ctx *sql.Context, left, right sql.Expression) bool {
 
 // isSameOperation compares everything that an evaluation reads, except the values of the operands.
 func (bound *call) isSameOperation(other *call) bool {
-	if bound.name != other.name || !slices.Equal(bound.classes, other.classes) || len(bound.operands) != len(other.operands) ||
-		!strings.EqualFold(bound.formatSyntax(), other.formatSyntax()) || bound.result.kind != other.result.kind || bound.result.scale != other.result.scale ||
+	isDate := func(name string) bool { return name == "date" || name == "cast to date" }
+	isSameFunction := bound.name == other.name && strings.EqualFold(bound.formatSyntax(), other.formatSyntax()) || isDate(bound.name) && isDate(other.name)
+	if !isSameFunction || !slices.Equal(bound.classes, other.classes) || len(bound.operands) != len(other.operands) ||
+		bound.result.kind != other.result.kind || bound.result.scale != other.result.scale ||
 		bound.result.collation.CharacterSet() != other.result.collation.CharacterSet() {
 		return false
 	}

@@ -23,13 +23,13 @@ func makeReturningBinder(declared *ast.ConvertType) func(binder, []sql.Expressio
 			return nil, err
 		}
 		typed, target, extract := *bound.(*call), describeOperand(binder.ctx, arguments[2]), extractNumber
+		maxLength := math.MaxInt
 		switch resultType := target.valueType; {
 		case target.kind == kindSigned, target.kind == kindUnsigned, target.kind == kindDecimal, target.kind == kindDouble:
 			typed.result = describeType(resultType)
 		case target.kind == kindDate, target.kind == kindDatetime:
 			typed.result, extract = describeType(resultType), extractTime
 		case strings.EqualFold(declared.Type, "char") && (declared.Charset == "" || strings.EqualFold(declared.Charset, "utf8mb4")):
-			maxLength := math.MaxInt
 			if declared.Length != nil {
 				maxLength, _ = strconv.Atoi(string(declared.Length.Val))
 			}
@@ -43,8 +43,15 @@ func makeReturningBinder(declared *ast.ConvertType) func(binder, []sql.Expressio
 			typed.name += " " + string(declared.Length.Val)
 		}
 		typed.function = defineFunction(typed.function.parameters, nil, extract)
+		typed.function.maxLength = maxLength
 		return &typed, nil
 	}
+}
+
+// GetJSONValueLength returns the most characters of a text that source, a call of JSON_VALUE, returns.
+func GetJSONValueLength(source sql.Expression) int {
+	bound := source.(*call)
+	return selectValue(bound.name == "json_value", maxJSONValueLength, bound.function.maxLength)
 }
 
 // plainTimePattern matches a date, and perhaps a separator, a time of day, its fraction, and a Z or an offset.
