@@ -115,14 +115,19 @@ func ListPaths(ctx *sql.Context, query *Query, candidates []*Key) (paths []*Path
 		paths = append(paths, path)
 	}
 	slices.SortStableFunc(paths, func(left, right *Path) int { return slices.Compare(right.getRank(), left.getRank()) })
-	// A path that needs no row lookups and few seeks costs no more than any full scan.
 	hasScan := false
 	return slices.DeleteFunc(paths, func(path *Path) bool {
 		isFullScan := !path.IsRestricted() && !path.isOrderUseful()
 		isNeedless := isFullScan && hasScan
-		hasScan = hasScan || isFullScan || path.IsCovering && len(path.Spans) <= maxCheapSpanCount
+		hasScan = hasScan || isFullScan || path.precludesFullScan()
 		return isNeedless
 	})
+}
+
+// precludesFullScan reports whether the path is cheap enough without an estimate. A large part of an index may not be, because
+// its entries cost more on blocks than a table's columns, and much more in reverse or merged from shards.
+func (path *Path) precludesFullScan() bool {
+	return path.IsCovering && len(path.Spans) <= maxCheapSpanCount && (path.Key.Encoder == nil || path.equalPartCount > 0 && path.FollowsSpanOrder())
 }
 
 // isOrderUseful is false where a row lookup for every entry would cost more than sorting.

@@ -14,13 +14,12 @@ type decoder struct {
 	projection *rowcodec.Projection
 	// overlay is the first block of a chunk. Only its rows may lie between those of other blocks.
 	overlay, current, merged, entryRows block.Rows
-	entryFields                         [][]byte
 }
 
 func newDecoder(source *Source) *decoder {
 	return &decoder{
 		source: source, projection: source.Table.NewProjection(source.listColumns()),
-		entryRows: block.Rows{Fields: make([]block.Vector, len(source.ColumnIndexes))}, entryFields: make([][]byte, len(source.Table.Columns)),
+		entryRows: block.Rows{Fields: make([]block.Vector, len(source.ColumnIndexes))},
 	}
 }
 
@@ -93,18 +92,7 @@ func (decoder *decoder) decodeColumns(stored *block.Rows) (*block.Rows, error) {
 		return decoder.projection.DecodeColumns(stored)
 	}
 	rows.Keys = stored.Keys
-	for field := range rows.Fields {
-		rows.Fields[field].Reset()
-	}
-	for row := range stored.Len() {
-		if err := source.Index.DecodeEntry(decoder.entryFields, stored.Keys.At(row)); err != nil {
-			return nil, err
-		}
-		for field, columnIndex := range source.ColumnIndexes {
-			rows.Fields[field].Append(decoder.entryFields[columnIndex])
-		}
-	}
-	return rows, nil
+	return rows, source.Index.DecodeEntries(rows, source.ColumnIndexes)
 }
 
 // appendRow copies the fields of one row, without its key.

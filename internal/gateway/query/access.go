@@ -29,6 +29,9 @@ const (
 // matchCheckRowCount is the number of rows between two calls of exceedsUnmatchedBudget.
 const matchCheckRowCount = 1024
 
+// A filter that accepts at most 1/rareMatchDivisor of the rows adds little to the cost of a block scan.
+const rareMatchDivisor = 64
+
 // errBudgetExceeded means that a tableAccess has given up an ordered path. Its next run reads the fallback.
 var errBudgetExceeded = errors.New("the path has exceeded its budget of rows")
 
@@ -200,17 +203,21 @@ func (access *tableAccess) produceRows(ctx *sql.Context, row sql.Row, emit func(
 		}
 		if err = emit(); err == nil && rowCount == choice.RowBudget {
 			err = access.reviseBudget(ctx, choice)
-		} else if err == nil && rowCount%matchCheckRowCount == 0 && access.usage.matchCount == initialMatchCount &&
-			choice.Path == path && access.exceedsUnmatchedBudget(ctx, choice, rowCount) {
+		} else if err == nil && rowCount%matchCheckRowCount == 0 && choice.Path == path &&
+			access.exceedsUnmatchedBudget(ctx, choice, rowCount, access.usage.matchCount-initialMatchCount) {
 			access.nextChoice, err = choice.Fallback, errBudgetExceeded
 		}
 	}
 	return err
 }
 
-// exceedsUnmatchedBudget reports whether to abandon the row lookups of choice after the filter has rejected all rowCount rows.
-func (access *tableAccess) exceedsUnmatchedBudget(ctx *sql.Context, choice *sqltable.Choice, rowCount int64) bool {
-	if choice.Fallback == nil || choice.IsCovering || !access.isOnlyRead || len(access.filterConjuncts) == 0 || slices.ContainsFunc(access.query.Conjuncts, isSerial) {
+// exceedsUnmatchedBudget reports whether to abandon the path of choice, of whose first rowCount rows the filter has accepted
+// matchCount: none or, where the fallback converts only the few columns of a covering key, hardly any.
+func (access *tableAccess) exceedsUnmatchedBudget(ctx *sql.Context, choice *sqltable.Choice, rowCount, matchCount int64) bool {
+	if matchCount > 0 && (!choice.IsCovering || matchCount > rowCount/rareMatchDivisor) {
+		return false
+	}
+	if choice.Fallback == nil || !access.isOnlyRead || len(access.filterConjuncts) == 0 || slices.ContainsFunc(access.query.Conjuncts, isSerial) {
 		return false
 	}
 	filterQuery := makePathQuery(access.member, request{needed: findSlots(access.query.Conjuncts...)})
