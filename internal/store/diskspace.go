@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/store/dataservice"
 	"rangefill/internal/store/files"
 	"rangefill/internal/store/multiraft"
@@ -42,6 +43,8 @@ const (
 // Replication sees a stalled disk. A failed sync is never retried, because its pages may be gone.
 type diskSpaceGuard struct {
 	vfs.FS
+	// diskLimit paces the compactions. It may be nil.
+	diskLimit *bulklimit.DiskLimit
 	directory string
 	logger    *slog.Logger
 	// stopped ends the waits with their error.
@@ -278,6 +281,9 @@ func (file *discardableFile) Write(data []byte) (int, error) {
 		if usage, err := file.guard.measureFreeSpace(); err == nil && usage.AvailBytes < requiredBytes {
 			return 0, file.recordFailure(fmt.Errorf("available_bytes=%d (expected >= %d): %w", usage.AvailBytes, requiredBytes, syscall.ENOSPC))
 		}
+	}
+	if file.isCompaction && file.guard.diskLimit != nil {
+		file.guard.diskLimit.WaitForBufferedWrite(len(data))
 	}
 	count, err := file.File.Write(data)
 	return count, file.recordFailure(err)

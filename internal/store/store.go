@@ -132,6 +132,9 @@ type storeNode struct {
 // Serve serves as a store until ctx ends, and then hands over its leaders.
 func Serve(ctx context.Context, config Config) error {
 	for {
+		if config.Limits == nil {
+			config.Limits = bulklimit.NewPrivate(config.Meta.Runtime)
+		}
 		store := &storeNode{Config: config, runtime: config.Meta.Runtime, directory: config.FS.PathJoin(config.Node.DataDirectory, activeDirectoryName)}
 		err := store.openAndServe(ctx)
 		if errors.Is(err, errRefused) || errors.Is(err, identity.ErrSuperseded) {
@@ -190,6 +193,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		return err
 	}
 	store.diskSpace = newDiskSpaceGuard(fileSystem, store.directory, store.Logger, ctx.Done())
+	store.diskSpace.diskLimit = store.Limits.Disk
 	_, _ = store.diskSpace.measureFreeSpace()
 	blockCache := pebble.NewCache(cmp.Or(store.CacheBytes, defaultCacheBytes))
 	defer blockCache.Unref()
@@ -239,7 +243,7 @@ func (store *storeNode) openAndServe(ctx context.Context) (err error) {
 		WAL: store.identity.WAL, RestartProof: proof.RestartProof, StartSequences: store.identity.StartSequences, IsDatabaseDamaged: store.damage.isFound.Load,
 		MaxLogBytes: store.MaxLogBytes, MaxSnapshotBatchBytes: store.MaxSnapshotBatchBytes, GetDiskUsage: store.diskSpace.lastUsage.Load,
 		ScratchDirectory: fileSystem.PathJoin(store.directory, "snapshots"), StateMachine: store.service.GetStateMachine(),
-		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses,
+		Transport: fencedTransport{transport, store.identity.Fences}, FlushResponses: store.service.FlushResponses, RecordSync: store.Limits.Disk.RecordSync,
 		LocateStores: store.locateStores, LookupRanges: store.lookupRanges, GetTimestamp: store.Meta.GetTimestamp, Logger: store.Logger,
 	})
 	if err != nil {

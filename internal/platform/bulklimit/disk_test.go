@@ -33,7 +33,9 @@ func runDiskRequests(lock DiskLock, hasTraffic bool) time.Duration {
 		limits.machine.diskLock = lock
 		limits.UpdateTraffic(hasTraffic)
 		for range 10 {
-			requests.Go(func() { _ = limits.Disk.RunRequest(func() error { time.Sleep(time.Millisecond); return nil }) })
+			requests.Go(func() {
+				_ = limits.Disk.RunRequest(Write, 1<<20, func() error { time.Sleep(time.Millisecond); return nil })
+			})
 		}
 	}
 	requests.Wait()

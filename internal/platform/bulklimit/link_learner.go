@@ -19,9 +19,8 @@ const (
 	// A queue that outlasts maxPauseDuration does not consist of bulk data.
 	maxPauseDuration = 250 * time.Millisecond
 	// baseProbeCount is the number of probes without bulk data whose median is a peer's base round trip.
-	baseProbeCount       = 9
-	linkDoublingDuration = time.Second
-	learnerTimeout       = time.Second
+	baseProbeCount = 9
+	learnerTimeout = time.Second
 )
 
 var (
@@ -158,7 +157,7 @@ func (learner *LinkLearner) finishInterval(counters linkCounters, isResponsible 
 	for direction := range directionCount {
 		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
 		if isResponsible && counters.delayCounts[direction] > learner.interval.delayCounts[direction] && learner.queue.probeCount < minQueueProbeCount/2 {
-			limit.Store(int64(learner.estimates[direction].raiseLimit(float64(limit.Load()), rateInterval, linkDoublingDuration)))
+			limit.Store(int64(learner.estimates[direction].raiseLimit(float64(limit.Load()), rateInterval, 0)))
 		}
 		limitGauges.WithLabelValues((InboundLink + Resource(direction)).String()).Set(learner.link.getRate(direction))
 	}
@@ -182,7 +181,7 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 	switch {
 	case isIdle || !isDelayed:
 		if isPaused && !isIdle {
-			learner.lowerLimits(counters)
+			learner.lowerLimits(counters, probe.RoundTrip)
 		}
 		path.lastProbe, learner.queue.probeCount = probe, 0
 	case !isPaused:
@@ -194,10 +193,12 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 	}
 }
 
-// lowerLimits ends a pause that has removed the delay.
-func (learner *LinkLearner) lowerLimits(counters linkCounters) {
-	// Written bytes may have left the sockets only during the pause.
-	learner.fullRates[Outbound] = counters.computeRatesSince(learner.queue.start)[Outbound]
+// lowerLimits ends a pause that has removed the delay, as a probe with roundTrip has shown.
+func (learner *LinkLearner) lowerLimits(counters linkCounters, roundTrip time.Duration) {
+	// The written bytes followed the first probe's queue, and had left about half a probe interval before the last probe.
+	drained := counters
+	drained.time -= roundTrip + busyProbeInterval/2 + learner.queue.firstDelay
+	learner.fullRates[Outbound] = min(learner.fullRates[Outbound], drained.computeRatesSince(learner.queue.start)[Outbound])
 	for direction := range directionCount {
 		if !learner.queue.isInDirection(direction) || learner.fullRates[direction] < minBytesPerSecond/2 {
 			continue

@@ -25,9 +25,10 @@ type Machine struct {
 	clockOffset time.Duration
 	threadCount int
 	// coreIndexes are those on which the process may run.
-	coreIndexes []int
-	cores       *coreState
-	link        *linkState
+	coreIndexes      []int
+	cores            *coreState
+	link             *linkState
+	statedDiskBucket *tokenBucket
 	// diskLock may be nil.
 	diskLock DiskLock
 }
@@ -36,7 +37,10 @@ type Machine struct {
 type coreState [maxCoreCount]atomic.Int64
 
 func newPrivateMachine(runtime concurrency.Runtime) *Machine {
-	return &Machine{runtime: runtime, clockOffset: initialTime - runtime.GetUptime(), threadCount: privateThreadCount, coreIndexes: []int{0}, cores: new(coreState), link: new(linkState)}
+	return &Machine{
+		runtime: runtime, clockOffset: initialTime - runtime.GetUptime(), threadCount: privateThreadCount, coreIndexes: []int{0}, cores: new(coreState), link: new(linkState),
+		statedDiskBucket: new(tokenBucket),
+	}
 }
 
 // OpenMachine returns the machine of a real process. linkName is empty for a process that shares no link, and dataDirectory for one without a disk.

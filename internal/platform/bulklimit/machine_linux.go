@@ -53,8 +53,9 @@ func (machine *Machine) attachSharedState(linkName, dataDirectory string) error 
 		return err
 	}
 	lock, err := disklock.Open(dataDirectory)
-	if err == nil {
-		machine.diskLock = lock
+	if err != nil {
+		return err
 	}
-	return err
+	machine.diskLock = lock
+	return attachSegment(&machine.statedDiskBucket, "disk 1 "+lock.GetDeviceName())
 }

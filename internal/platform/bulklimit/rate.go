@@ -31,12 +31,16 @@ func computeCost(amount int, perSecond float64) time.Duration {
 
 const (
 	// A learned limit starts at capacityShare of the rate at which its resource was full.
-	capacityShare = 0.75
+	capacityShare = 0.8
 	// initialGrowth is the relative growth of a learned limit in its first doubling duration.
 	initialGrowth = 0.04
 	// maxLearnedBytesPerSecond is the rate above which a learned limit is removed.
 	maxLearnedBytesPerSecond = 10e9
-	minBytesPerSecond        = 1 << 20
+	// Each confirmation of the estimate doubles the time in which the growth rate doubles.
+	minDoublingDuration = time.Second
+	// refutedDoublingDuration applies once the limit has clearly passed the estimate.
+	refutedDoublingDuration = 250 * time.Millisecond
+	minBytesPerSecond       = 1 << 20
 	// A resource that is full again within maxRelapseDelay has less capacity than estimated.
 	maxRelapseDelay = 150 * time.Millisecond
 )
@@ -44,8 +48,12 @@ const (
 // capacityEstimate derives a limit from the rates at which a resource was full. A limit of 0 is none.
 type capacityEstimate struct {
 	bytesPerSecond float64
-	// lowerTime is that of the last lowerLimit. limitedDuration is for how long the limit has delayed bulk work since it last fell.
-	lowerTime, limitedDuration time.Duration
+	// lowerTime is that of the last lowerLimit.
+	lowerTime time.Duration
+	// doublingCount is how often the growth rate has doubled since the limit last fell.
+	doublingCount float64
+	// confirmationCount is how often in a row the resource was full at about the estimate.
+	confirmationCount int
 }
 
 // lowerLimit returns the limit after the resource was full from startTime until now, at fullBytesPerSecond.
@@ -57,23 +65,36 @@ func (estimate *capacityEstimate) lowerLimit(limit, fullBytesPerSecond float64, 
 		fullBytesPerSecond = min(fullBytesPerSecond, limit)
 	}
 	if startTime-estimate.lowerTime < maxRelapseDelay {
-		estimate.bytesPerSecond = 0
+		estimate.bytesPerSecond, estimate.confirmationCount = 0, 0
+	} else if ratio := fullBytesPerSecond / estimate.bytesPerSecond; ratio > 1/capacityShare {
+		estimate.confirmationCount = 0
+	} else if ratio > capacityShare && estimate.isBeingTested(limit) {
+		estimate.confirmationCount++
 	}
 	estimate.bytesPerSecond, estimate.lowerTime = max(estimate.bytesPerSecond, fullBytesPerSecond), now
 	lowered := max(capacityShare*estimate.bytesPerSecond, minBytesPerSecond)
 	if limit > 0 && lowered >= limit {
 		return limit
 	}
-	estimate.limitedDuration = 0
+	estimate.doublingCount = 0
 	return lowered
 }
 
-// raiseLimit returns the limit after it has delayed bulk work for elapsed more. The growth rate doubles every doublingDuration.
+// isBeingTested reports whether limit has grown to about the estimate.
+func (estimate *capacityEstimate) isBeingTested(limit float64) bool {
+	return limit > estimate.bytesPerSecond*(1+capacityShare)/2
+}
+
+// raiseLimit returns the limit after it has delayed bulk work for elapsed more. The growth rate doubles at regular intervals.
 // So the limit passes a correct estimate rarely and with a small excess, but soon leaves one that is too low.
-func (estimate *capacityEstimate) raiseLimit(bytesPerSecond float64, elapsed, doublingDuration time.Duration) float64 {
-	estimate.limitedDuration += elapsed
-	doublingCount := float64(estimate.limitedDuration) / float64(doublingDuration)
-	bytesPerSecond *= 1 + min(initialGrowth*math.Exp2(doublingCount)*float64(elapsed)/float64(doublingDuration), 1)
+func (estimate *capacityEstimate) raiseLimit(bytesPerSecond float64, elapsed time.Duration, maxConfirmationCount int) float64 {
+	doublingDuration := minDoublingDuration << min(estimate.confirmationCount, maxConfirmationCount)
+	if bytesPerSecond > estimate.bytesPerSecond/capacityShare {
+		doublingDuration = refutedDoublingDuration
+	}
+	step := float64(elapsed) / float64(doublingDuration)
+	estimate.doublingCount += step
+	bytesPerSecond *= 1 + min(initialGrowth*math.Exp2(estimate.doublingCount)*step, 1)
 	if bytesPerSecond > maxLearnedBytesPerSecond {
 		return 0
 	}

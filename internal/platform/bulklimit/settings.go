@@ -12,6 +12,8 @@ type Setting int
 // The settings.
 const (
 	CorePercent Setting = iota
+	DiskBytesPerSecond
+	DiskOperationsPerSecond
 	LinkBytesPerSecond
 	LinkDelayMicroseconds
 	settingCount
@@ -54,9 +56,11 @@ func (definition Definition) ParseValue(text string) uint64 {
 
 // Definitions is indexed by Setting.
 var Definitions = [settingCount]Definition{
-	CorePercent:           {Name: SettingPrefix + "cpu_percent", Default: 50, Min: 1, Max: 100},
-	LinkBytesPerSecond:    {Name: SettingPrefix + "link_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
-	LinkDelayMicroseconds: {Name: SettingPrefix + "link_delay_microseconds", Default: 1000, Min: 100, Max: 1_000_000},
+	CorePercent:             {Name: SettingPrefix + "cpu_percent", Default: 50, Min: 1, Max: 100},
+	DiskBytesPerSecond:      {Name: SettingPrefix + "disk_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
+	DiskOperationsPerSecond: {Name: SettingPrefix + "disk_operations_per_second", Min: 50, Max: math.MaxInt64, CanBeLearned: true},
+	LinkBytesPerSecond:      {Name: SettingPrefix + "link_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
+	LinkDelayMicroseconds:   {Name: SettingPrefix + "link_delay_microseconds", Default: 1000, Min: 100, Max: 1_000_000},
 }
 
 // Settings holds a value for each Setting.

@@ -63,6 +63,12 @@ func (limit *SlotLimit) getSlotCount() float64 {
 // IsLimited reports whether a unit may have to wait.
 func (limit *SlotLimit) IsLimited() bool { return limit.getSlotCount() < Unlimited }
 
+func (limit *SlotLimit) isHeld() bool {
+	limit.mutex.Lock()
+	defer limit.mutex.Unlock()
+	return limit.heldCount > 0
+}
+
 // RunUnit waits for a slot and runs unit, which must not wait for the network or call RunUnit.
 // On a store, it should take a few milliseconds. RunUnit returns unit's error or ctx.Err().
 func (limit *SlotLimit) RunUnit(ctx context.Context, unit func() error) error {

@@ -36,7 +36,7 @@ func openSemaphore(key uint32) (*Lock, error) {
 	if errno != 0 {
 		return nil, os.NewSyscallError("semget", errno)
 	}
-	return &Lock{semaphoreID}, nil
+	return &Lock{semaphoreID: semaphoreID, key: key}, nil
 }
 
 // Acquire reports whether it has taken the lock within timeout.

@@ -253,6 +253,7 @@ func (service *Service) fetchFileFromStore(ctx context.Context, file *pb.FileRef
 		return err
 	}
 	defer writer.Close()
+	writer.ScheduleAsBulk()
 	if err := service.readPeerFile(ctx, storeID, makeFileRead(pb.FileKind_FILE_KIND_SEGMENT, 0, file), idleTimeout, writer.Append); err != nil {
 		return err
 	}

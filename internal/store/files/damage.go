@@ -20,6 +20,12 @@ func IsDamageError(err error) bool {
 	return errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
 }
 
+type bulkReader struct{ *diskReader }
+
+func (reader bulkReader) ReadAt(destination []byte, offset int64) (int, error) {
+	return reader.ReadBulkAt(destination, offset)
+}
+
 // IsIntactOnDisk reports whether a segment that is not inline could be read, and matches its checksum. It allocates no buffer.
 func (store *Store) IsIntactOnDisk(reference *pb.FileReference) bool {
 	source := &entry{id: ID{Name: reference.Name}, sizeBytes: reference.SizeBytes, checksum: reference.Checksum}
@@ -28,11 +34,11 @@ func (store *Store) IsIntactOnDisk(reference *pb.FileReference) bool {
 	if err != nil {
 		return false
 	}
-	reader, buffer := &diskReader{fileSystem: store.fileSystem, path: path, cachedFile: file}, getBufferPool().acquireBuffer()
+	reader, buffer := &diskReader{fileSystem: store.fileSystem, path: path, cachedFile: file, bulkDisk: store.Disk}, getBufferPool().acquireBuffer()
 	defer reader.close()
 	defer getBufferPool().releaseBuffer(buffer)
 	checksum := crc32.New(castagnoliTable)
-	sizeBytes, err := io.CopyBuffer(checksum, io.NewSectionReader(reader, 0, int64(source.sizeBytes)), buffer[:writeBufferBytes])
+	sizeBytes, err := io.CopyBuffer(checksum, io.NewSectionReader(bulkReader{reader}, 0, int64(source.sizeBytes)), buffer[:writeBufferBytes])
 	return err == nil && uint64(sizeBytes) == source.sizeBytes && checksum.Sum32() == source.checksum
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"rangefill/internal/encoding/segment"
+	"rangefill/internal/platform/bulklimit"
 )
 
 const (
@@ -21,19 +22,24 @@ const (
 
 // DiskScheduler admits the reads and writes of bulk work. *bulklimit.DiskLimit implements it.
 type DiskScheduler interface {
-	GetRequestBytes() int
-	RunRequest(request func() error) error
+	IsLimited() bool
+	GetRequestBytes(access bulklimit.DiskAccess) int
+	RunRequest(access bulklimit.DiskAccess, sizeBytes int, request func() error) error
 }
 
 // unscheduledDisk serves the requests that a statement or a Raft log may be waiting for.
 type unscheduledDisk struct{}
 
-func (unscheduledDisk) GetRequestBytes() int { return writeBufferBytes }
+func (unscheduledDisk) IsLimited() bool { return false }
 
-func (unscheduledDisk) RunRequest(request func() error) error { return request() }
+func (unscheduledDisk) GetRequestBytes(bulklimit.DiskAccess) int { return writeBufferBytes }
 
-func getRequestBytes(disk DiskScheduler) int {
-	return min(AlignUp(disk.GetRequestBytes()), writeBufferBytes)
+func (unscheduledDisk) RunRequest(_ bulklimit.DiskAccess, _ int, request func() error) error {
+	return request()
+}
+
+func getRequestBytes(disk DiskScheduler, access bulklimit.DiskAccess) int {
+	return min(AlignUp(disk.GetRequestBytes(access)), writeBufferBytes)
 }
 
 // AlignUp rounds length up to the unit of direct I/O.
@@ -117,7 +123,27 @@ func (reader *diskReader) readThrough(disk DiskScheduler, destination []byte, of
 			return readDirect(disk, reader.directFile, destination, offset)
 		}
 	}
-	return reader.cachedFile.ReadAt(destination, offset)
+	return reader.readThroughCache(disk, destination, offset)
+}
+
+// readThroughCache passes only the bytes that are not cached through disk.
+func (reader *diskReader) readThroughCache(disk DiskScheduler, destination []byte, offset int64) (readCount int, err error) {
+	if !disk.IsLimited() {
+		return reader.cachedFile.ReadAt(destination, offset)
+	}
+	readCount, err = readWithoutBlocking(reader.cachedFile, destination, offset)
+	if err != nil && !errors.Is(err, syscall.EAGAIN) {
+		return reader.cachedFile.ReadAt(destination, offset)
+	}
+	for readCount, err = max(readCount, 0), nil; readCount < len(destination) && err == nil; {
+		part := destination[readCount:min(readCount+getRequestBytes(disk, bulklimit.Read), len(destination))]
+		err = disk.RunRequest(bulklimit.Read, len(part), func() error {
+			count, err := reader.cachedFile.ReadAt(part, offset+int64(readCount))
+			readCount += count
+			return err
+		})
+	}
+	return readCount, err
 }
 
 // Prefetch starts to load an extent that ReadAt will read through the page cache.
@@ -134,10 +160,9 @@ func readDirect(disk DiskScheduler, file io.ReaderAt, destination []byte, offset
 	for copiedCount < len(destination) {
 		position := offset + int64(copiedCount)
 		start := int(position % directAlignment)
-		// A disk reads about twice as fast as it writes.
-		end := start + min(len(destination)-copiedCount, 2*getRequestBytes(disk), writeBufferBytes)
+		end := start + min(len(destination)-copiedCount, getRequestBytes(disk, bulklimit.Read))
 		var readCount int
-		err := disk.RunRequest(func() (err error) {
+		err := disk.RunRequest(bulklimit.Read, end, func() (err error) {
 			readCount, err = file.ReadAt(buffer[:AlignUp(end)], position-int64(start))
 			return err
 		})

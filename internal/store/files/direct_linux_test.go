@@ -6,13 +6,17 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
+
+	"rangefill/internal/platform/bulklimit"
 )
 
 type countingDisk struct{ requestCount int }
 
-func (*countingDisk) GetRequestBytes() int { return 100_000 }
+func (*countingDisk) IsLimited() bool { return true }
 
-func (disk *countingDisk) RunRequest(request func() error) error {
+func (*countingDisk) GetRequestBytes(bulklimit.DiskAccess) int { return 100_000 }
+
+func (disk *countingDisk) RunRequest(_ bulklimit.DiskAccess, _ int, request func() error) error {
 	disk.requestCount++
 	return request()
 }
@@ -34,5 +38,10 @@ func TestOnlyBulkRequestsPassTheScheduler(t *testing.T) {
 		t.Skip("the file system has no direct I/O")
 	}
 	require.Equal(t, data, readRun(t, store, reference))
-	require.Equal(t, 15, disk.requestCount)
+	require.InDelta(t, 20.5, disk.requestCount, 0.5, "the first bytes may be cached")
+	disk.requestCount = 0
+	require.NoError(t, store.WriteFile(reference, data))
+	require.Equal(t, 10, disk.requestCount, "compaction")
+	require.True(t, store.IsIntactOnDisk(reference))
+	require.Equal(t, 20, disk.requestCount, "scrub")
 }

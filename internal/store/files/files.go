@@ -65,6 +65,8 @@ type entry struct {
 	checksum  uint32
 	// isInPageCache marks a run that was written without a sync. A direct read would first write it to the disk.
 	isInPageCache bool
+	// isReadSoon marks a synced run that was written through the page cache, and is probably still there.
+	isReadSoon bool
 
 	// touchTime is the last time at which a caller may have been about to refer to the file.
 	touchTime time.Time
@@ -132,7 +134,7 @@ type Store struct {
 func Open(runtime concurrency.Runtime, database *pebble.DB, fileSystem vfs.FS, directory string) (*Store, error) {
 	store := &Store{
 		Disk:         unscheduledDisk{},
-		RunDeletion:  unscheduledDisk{}.RunRequest,
+		RunDeletion:  func(deleteFile func() error) error { return deleteFile() },
 		runtime:      runtime,
 		database:     database,
 		fileSystem:   fileSystem,

@@ -141,7 +141,11 @@ func (handle *Handle) ReadExtent(buffer []byte, offset uint64) error {
 	readAt := handle.reader.ReadAt
 	if handle.disk != nil && source.isInPageCache {
 		readAt = handle.disk.cachedFile.ReadAt
-	} else if handle.disk != nil && source.id.JobID != 0 {
+	} else if handle.disk != nil && source.isReadSoon {
+		readAt = func(buffer []byte, offset int64) (int, error) {
+			return handle.disk.readThroughCache(handle.store.Disk, buffer, offset)
+		}
+	} else if handle.disk != nil {
 		readAt = handle.disk.ReadBulkAt
 	}
 	if readCount, err := readAt(buffer, int64(offset)); readCount < len(buffer) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+	"rangefill/internal/platform/bulklimit"
 	"rangefill/internal/platform/threads"
 	"slices"
 
@@ -106,7 +107,9 @@ func makeConflictError(existing *entry) error {
 func (writer *Writer) IsInline() bool { return writer.target.isInline() }
 
 // UsePageCache writes the file through the page cache, whatever its size. Call it before Append.
-func (writer *Writer) UsePageCache() { writer.isDirectRequested = false }
+func (writer *Writer) UsePageCache() {
+	writer.isDirectRequested, writer.target.isReadSoon = false, true
+}
 
 // SkipSync leaves a run in the page cache, so that it reaches the disk only if it lives long. It has
 // no effect on a segment. Call it before Append.
@@ -124,7 +127,7 @@ func (writer *Writer) ScheduleAsBulk() {
 }
 
 func (writer *Writer) resetBuffer() {
-	writer.buffer = writer.pooledBuffer[:0:getRequestBytes(writer.disk)]
+	writer.buffer = writer.pooledBuffer[:0:getRequestBytes(writer.disk, bulklimit.Write)]
 }
 
 // GetAvailableBuffer returns an empty slice. If the next Append gets bytes within its capacity, it does not copy them.
@@ -177,14 +180,17 @@ func (writer *Writer) flushBuffer() error {
 	}
 	writer.resetBuffer()
 	defer writer.releaseUnwrittenBytes(uint64(len(data)))
-	return writer.disk.RunRequest(func() error {
+	return writer.disk.RunRequest(bulklimit.Write, len(data), func() error {
 		startUptime := writer.store.runtime.GetUptime()
 		_, err := writer.file.Write(data)
 		if err == nil && writer.isDirect {
 			writer.store.recordDirectWrite(len(data), writer.store.runtime.GetUptime()-startUptime)
 		} else if err == nil && len(data) == cap(data) {
 			// Start writeback, so that dirty pages do not accumulate.
-			_, err = writer.file.SyncTo(int64(writer.writtenBytes))
+			if _, err = writer.file.SyncTo(int64(writer.writtenBytes)); err == nil && writer.disk.IsLimited() {
+				// A second call waits for the writeback, which is then the only request in flight.
+				_, err = writer.file.SyncTo(int64(writer.writtenBytes))
+			}
 		}
 		return err
 	})
@@ -283,6 +289,7 @@ func (store *Store) WriteFile(reference *pb.FileReference, data []byte) error {
 		return err
 	}
 	defer writer.Close()
+	writer.ScheduleAsBulk()
 	if err := writer.Append(data); err != nil {
 		return err
 	}

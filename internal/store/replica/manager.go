@@ -66,6 +66,8 @@ type Config struct {
 	Transport        Transport
 	// FlushResponses is called after the callbacks of a batch of requests, so that they can share a write.
 	FlushResponses func()
+	// RecordSync takes the duration of each sync of the WAL. It may be nil.
+	RecordSync func(time.Duration)
 	// LocateStores returns the stores that may hold key. A replica that has lost contact with its
 	// group asks them whether it is obsolete. It may be nil.
 	LocateStores func(ctx context.Context, key []byte) []uint64

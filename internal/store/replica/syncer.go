@@ -64,6 +64,9 @@ func (syncer *syncer) finishSync() {
 	syncDurationHistogram.Observe(duration.Seconds())
 	if syncer.target == multiraft.SyncWAL {
 		core.RecordSyncDuration(uint64(max(duration.Microseconds(), 1)))
+		if recordSync := syncer.manager.config.RecordSync; recordSync != nil {
+			recordSync(duration)
+		}
 	}
 	core.FinishSync(syncer.target)
 }
