@@ -22,8 +22,7 @@ type suspectStore struct {
 	firstFailureUptime     time.Duration
 }
 
-// storeHealth selects replicas. It avoids unreachable stores, and balances reads by the number of
-// outstanding batches, which steers them away from a slow store.
+// storeHealth selects replicas. It avoids unreachable and slow stores, and balances reads by the number of outstanding batches.
 type storeHealth struct {
 	runtime concurrency.Runtime
 	// isStoreSilent does not block.
@@ -35,12 +34,17 @@ type storeHealth struct {
 	isStoreLocal func(storeID uint64) bool
 	// rangeFailureUptimes has, by range id, the first failed attempt since the last successful one.
 	rangeFailureUptimes map[uint64]time.Duration
+	slowEndUptimes      map[uint64]time.Duration
+	// scanSpeeds holds the current window, which ends at scanWindowEndUptime, and the previous one.
+	scanSpeeds          [2]scanSpeeds
+	scanWindowEndUptime time.Duration
 }
 
 func newStoreHealth(runtime concurrency.Runtime, transport Transport) *storeHealth {
 	health := &storeHealth{
 		runtime: runtime, isStoreSilent: func(uint64) bool { return false },
 		suspects: map[uint64]suspectStore{}, batchCounts: map[uint64]int{}, rangeFailureUptimes: map[uint64]time.Duration{},
+		slowEndUptimes: map[uint64]time.Duration{},
 	}
 	if network, isNetwork := transport.(*networkTransport); isNetwork {
 		health.isStoreSilent = network.isStoreSilent
@@ -121,13 +125,16 @@ func (route route) isScannedByLeader() bool {
 }
 
 func (health *storeHealth) selectVoterLocked(descriptor *pb.RangeDescriptor, state *retryState) uint64 {
-	const remoteCost, avoidedCost, suspectCost, learnerCost = 1 << 10, 1 << 20, 1 << 21, 1 << 22
+	const remoteCost, slowCost, avoidedCost, suspectCost, learnerCost = 1 << 19, 1 << 10, 1 << 20, 1 << 21, 1 << 22
 	var bestStoreID uint64
 	var bestCost int
 	offset := int(health.runtime.Uint64() % uint64(len(descriptor.Replicas)))
 	for index := range descriptor.Replicas {
 		replica := descriptor.Replicas[(offset+index)%len(descriptor.Replicas)]
 		cost := health.batchCounts[replica.StoreId]
+		if health.isSlowLocked(replica.StoreId) {
+			cost += slowCost
+		}
 		if health.isStoreLocal != nil && !health.isStoreLocal(replica.StoreId) {
 			cost += remoteCost
 		}

@@ -275,7 +275,7 @@ func (scan *blockScan) receiveBatch(ctx context.Context, batch Batch, rowLimit u
 	}
 	scan.confirmations.attachToSpans(request.Spans)
 	rowCounts := make([]uint64, len(batch.Pieces))
-	err := scan.client.transport.ScanBlocks(ctx, batch.StoreID, request, batch.GetTimeout(scanIdleTimeout), func(response *pb.ScanBlocksResponse) error {
+	err := scan.client.transport.ScanBlocks(ctx, batch.StoreID, request, batch.GetTimeout(scanIdleTimeout), scan.client.leaveSlowStore(request.JobId, batch, func(response *pb.ScanBlocksResponse) error {
 		scan.condition.Lock()
 		defer scan.condition.Unlock()
 		for _, chunk := range response.Chunks {
@@ -287,7 +287,7 @@ func (scan *blockScan) receiveBatch(ctx context.Context, batch Batch, rowLimit u
 		}
 		scan.condition.Broadcast()
 		return scan.condition.WaitUntil(ctx, func() bool { return scan.bufferedBytes < maxBufferedBytes || scan.isWaitingFor(batch) })
-	})
+	}))
 	if err != nil {
 		return err
 	}

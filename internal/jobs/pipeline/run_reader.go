@@ -180,7 +180,7 @@ func (task *execution) routeExtents(extents []*extent, failureCounts map[uint64]
 ) (batches map[uint64][]*extent, failing []runFile, lost []string) {
 	batches = map[uint64][]*extent{}
 	getPenalty := func(storeID uint64) int {
-		if failedStoreIDs[storeID] || task.KV.IsStoreSuspect(storeID) {
+		if failedStoreIDs[storeID] || task.KV.IsStoreSuspectOrSlow(storeID) {
 			return 2*failureCounts[storeID] + 1
 		}
 		return 2 * failureCounts[storeID]

@@ -36,7 +36,7 @@ func (task *execution) writePart(ctx context.Context, upload partUpload) error {
 	part, placement, failureCounts := upload.part, upload.placement, map[uint64]int{}
 	file := &pb.FileReference{Name: part.FileName, SizeBytes: uint64(len(upload.data)), Checksum: segment.Checksum(upload.data)}
 	part.SizeBytes, part.Checksum = file.SizeBytes, file.Checksum
-	placement.FailureCounts, placement.IsSuspect, placement.LocalHost = failureCounts, task.KV.IsStoreSuspect, task.SharedHost
+	placement.FailureCounts, placement.IsSuspect, placement.LocalHost = failureCounts, task.KV.IsStoreSuspectOrSlow, task.SharedHost
 	var backoff concurrency.Backoff
 	for {
 		stores, err := task.Stores.ListStores(ctx)
@@ -85,6 +85,7 @@ func (task *execution) writePart(ctx context.Context, upload partUpload) error {
 				return err
 			default:
 				failureCounts[targets[index]]++
+				task.KV.MarkStoreSlow(targets[index])
 			}
 		}
 	}
