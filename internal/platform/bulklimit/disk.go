@@ -12,10 +12,9 @@ import (
 const (
 	// MaxDiskRequestBytes applies without traffic.
 	MaxDiskRequestBytes = 1 << 20
-	// Under traffic, a write takes about requestDuration of the device's time, within these sizes.
-	minDeviceRequestBytes, maxLimitedRequestBytes = 128 << 10, 512 << 10
-	requestDuration                               = 1200 * time.Microsecond
-	// Under a rate limit, a request takes at most maxTimerDelay at that rate, but has at least minRequestBytes.
+	// Under traffic, a request is smaller if the device is slow, but has at least minDeviceRequestBytes.
+	minDeviceRequestBytes = 128 << 10
+	// Under a rate limit, a request is smaller too, but has at least minRequestBytes.
 	// A smaller request counts as that size in a learned limit, which so covers a limit of operations too.
 	minRequestBytes = 32 << 10
 	// operationBytes is the size above which cloud disks count a request as several operations.
@@ -91,15 +90,12 @@ func (disk *DiskLimit) GetRequestBytes(access DiskAccess) int {
 	}
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
-	sizeBytes := disk.learners[access].getDeviceRequestBytes()
-	if access == Read {
-		// A disk reads about twice as fast as it writes.
-		sizeBytes = min(sizeBytes, 2*maxLimitedRequestBytes)
-	} else {
-		sizeBytes = min(sizeBytes, maxLimitedRequestBytes)
-	}
+	// A statement takes several syncs and round trips, so a request may take about as long as those.
+	duration := max(time.Duration(disk.limits.getSetting(DiskDelayMicroseconds))*time.Microsecond,
+		2*disk.syncs.typicalDuration, time.Duration(disk.limits.machine.link.roundTrip.Load()))
+	sizeBytes := min(max(int(disk.learners[access].medianBytesPerSecond*duration.Seconds()), minDeviceRequestBytes), MaxDiskRequestBytes)
 	if rate, _ := disk.getRate(access); rate > 0 && disk.limits.getSetting(DiskOperationsPerSecond) == 0 {
-		return min(sizeBytes, max(int(rate*maxTimerDelay.Seconds()), minRequestBytes))
+		return min(sizeBytes, max(int(rate*max(duration, maxTimerDelay).Seconds()), minRequestBytes))
 	}
 	return sizeBytes
 }

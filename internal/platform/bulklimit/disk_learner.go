@@ -41,11 +41,6 @@ type diskLearner struct {
 	medianBytesPerSecond float64
 }
 
-// getDeviceRequestBytes returns the size of a request that occupies the device for about requestDuration.
-func (learner *diskLearner) getDeviceRequestBytes() int {
-	return max(int(learner.medianBytesPerSecond*requestDuration.Seconds()), minDeviceRequestBytes)
-}
-
 func (learner *diskLearner) reserve(now time.Duration, sizeBytes int) (delay time.Duration) {
 	if learner.bytesPerSecond == 0 {
 		return 0
@@ -118,13 +113,17 @@ func (learner *diskLearner) computePeakRate() (bytesPerSecond float64) {
 type idleSyncs struct {
 	windowStartTime                   time.Duration
 	currentDuration, previousDuration time.Duration
+	// typicalDuration follows the median.
+	typicalDuration time.Duration
 }
 
 func (syncs *idleSyncs) addSync(now, duration time.Duration) {
 	if now-syncs.windowStartTime >= idleSyncWindow {
-		*syncs = idleSyncs{windowStartTime: now, previousDuration: syncs.currentDuration}
+		syncs.windowStartTime, syncs.previousDuration, syncs.currentDuration = now, syncs.currentDuration, 0
 	}
 	syncs.currentDuration = max(syncs.currentDuration, duration)
+	step := syncs.typicalDuration/32 + 10*time.Microsecond
+	syncs.typicalDuration += min(max(duration-syncs.typicalDuration, -step), step)
 }
 
 // getMaxDuration returns the shorter of the two, so that a single slow sync hides no stall.

@@ -14,6 +14,7 @@ const (
 	CorePercent Setting = iota
 	DiskBytesPerSecond
 	DiskOperationsPerSecond
+	DiskDelayMicroseconds
 	LinkBytesPerSecond
 	LinkDelayMicroseconds
 	settingCount
@@ -59,6 +60,7 @@ var Definitions = [settingCount]Definition{
 	CorePercent:             {Name: SettingPrefix + "cpu_percent", Default: 50, Min: 1, Max: 100},
 	DiskBytesPerSecond:      {Name: SettingPrefix + "disk_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
 	DiskOperationsPerSecond: {Name: SettingPrefix + "disk_operations_per_second", Min: 50, Max: math.MaxInt64, CanBeLearned: true},
+	DiskDelayMicroseconds:   {Name: SettingPrefix + "disk_delay_microseconds", Default: 1200, Min: 100, Max: 1_000_000},
 	LinkBytesPerSecond:      {Name: SettingPrefix + "link_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
 	LinkDelayMicroseconds:   {Name: SettingPrefix + "link_delay_microseconds", Default: 1000, Min: 100, Max: 1_000_000},
 }
