@@ -55,16 +55,16 @@ Such a gateway thus sees every move as a deletion and an insert, which only adds
 
 ## Results
 
-`test/transactions/conflicts.py` ran both binaries alternately on 15 cores of a busy, shared host, with 3 stores. The figures are the measured share of the attempts that got 1213.
+`test/transactions/conflicts.py` ran both binaries alternately, twice, on 15 cores of a busy, shared host, with 3 stores. The figures are the measured share of the attempts that got 1213.
 
 | Workload | d859ed1e | This rule |
 |---|---|---|
 | TPC-C, 1 warehouse, 8 clients | 0 | 0 |
-| sysbench `oltp_read_write`, 10,000 rows, special | 37% | 38% |
-| The same, 1,000 rows, pareto | 74% | 76% |
+| sysbench `oltp_read_write`, 10,000 rows, special | 37%, 35% | 38%, 39% |
+| The same, 1,000 rows, pareto | 74%, 72% | 76%, 73% |
 | A queue: a plain count, `SKIP LOCKED` and a deletion | 0 | 0 |
 | Read one of 20 hot rows, then increment another | 0 | 0 |
-| Read one, then overwrite another | 0 | 3% |
+| Read one, then overwrite another | 0 | 3.4%, 2.8% |
 
 The last row is the price. It approaches 100% if both rows change during every attempt, and a locking read avoids it.
 `TestMovedRows` and `TestRefilledKeys` lost no update in 738 histories that require a conflict, and had none in 1,708 that require a commit (measured).

@@ -6,6 +6,7 @@ import (
 	"go/token"
 	"io/fs"
 	"os/exec"
+	"path"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -15,7 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-const sourceRoot = "../../internal/"
+const sourceRoot, transactionParts = "../../internal/", "cluster/txn/"
 
 var (
 	// layers lists the directories of internal/. Each may import only itself and those before it.
@@ -30,6 +31,10 @@ func getLayer(path string) string {
 
 // isImportAllowed takes paths that are relative to internal/.
 func isImportAllowed(filePath, importPath string) bool {
+	if strings.HasPrefix(path.Dir(filePath), transactionParts) && strings.HasPrefix(importPath, transactionParts) {
+		// Only package txn composes locks, isolation and commit.
+		return slices.Contains([]string{"operation", "buffer"}, path.Base(importPath))
+	}
 	source, target := getLayer(filePath), getLayer(importPath)
 	if source != target && slices.Contains(roles, source) && slices.Contains(roles, target) {
 		// Roles communicate over the network, except that a gateway submits jobs with the queue's client.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/platform/concurrency"
 )
 
@@ -81,7 +82,7 @@ func (attempt *transaction) toggleParent(ctx context.Context) error {
 
 // deleteChildlessParent looks for the children one statement before the deletion.
 func (attempt *transaction) deleteChildlessParent(ctx context.Context) error {
-	childKeys, record := attempt.gateway.world.makeRowKeys(childRowIDs), new(txn.ReadRecord)
+	childKeys, record := attempt.gateway.world.makeRowKeys(childRowIDs), new(isolation.ReadRecord)
 	attempt.AddReadRecord(record)
 	record.AddRowKeys(childKeys...)
 	if tuples, err := attempt.BatchGet(ctx, childKeys); err != nil || slices.ContainsFunc(tuples, func(tuple []byte) bool { return tuple != nil }) {

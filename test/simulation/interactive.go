@@ -11,6 +11,8 @@ import (
 
 	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -105,7 +107,7 @@ func (attempt *transaction) readSnapshotRow(ctx context.Context, snapshot *trans
 
 // updateLatestRow is a write that reads one row, which may not match.
 func (attempt *transaction) updateLatestRow(ctx context.Context, statement *transactionRecord, rowID int) error {
-	world, reads := attempt.gateway.world, new(txn.ReadRecord)
+	world, reads := attempt.gateway.world, new(isolation.ReadRecord)
 	if world.drawChance(0.5) {
 		if err := attempt.LockRows(ctx, [][]byte{world.makeRowKey(rowID)}, txn.LockOptions{}, attempt.checkLease); err != nil {
 			return err
@@ -139,7 +141,7 @@ func (attempt *transaction) compareOwnIndexes(ctx context.Context, view txn.View
 		if err != nil || index.State != pb.IndexState_INDEX_STATE_PUBLIC || !catalog.IsIndexReadable(index, attempt.GetMinTimestamp()) {
 			continue
 		}
-		options := txn.ScanOptions{IsKeysOnly: true, Index: &txn.Index{
+		options := txn.ScanOptions{IsKeysOnly: true, Index: &buffer.Index{
 			TableKeyspaceID: world.table.KeyspaceId, AppendRowKey: world.getEncoder(index).AppendRowKey,
 			MakeEntry: func(rowKey, tuple []byte) ([]byte, error) {
 				return world.makeEntry(index, world.decodeRow(getRowID(rowKey), tuple)), nil
@@ -168,12 +170,12 @@ func (attempt *transaction) insertIntoGap(ctx context.Context) {
 	endID := min(firstID+gapRowCount, world.getRowIDCount())
 	spans, isExpected := world.listRowSpans(firstID, endID), map[int]bool{}
 	err := attempt.runAndCommit(ctx, func(*transaction) error {
-		reads := &txn.ReadRecord{Gaps: txn.GapsOfOwnInserts}
+		reads := &isolation.ReadRecord{Gaps: isolation.GapsOfOwnInserts}
 		attempt.AddReadRecord(reads)
 		var err error
-		var previous *txn.SpanRead
+		var previous *isolation.SpanRead
 		for _, span := range spans {
-			read := reads.AddSpan(span, txn.ScanOptions{})
+			read := reads.AddSpan(span, false, false)
 			if read.AdvanceTo(nil); previous != nil {
 				read.JoinGap(previous)
 			}

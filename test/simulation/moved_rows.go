@@ -155,13 +155,13 @@ func (table *movedTable) rewriteMovedRow(ctx context.Context, transaction *txn.T
 		if table.world.config.LocksBeforePlainRead {
 			// A reread counts only after a plain read. This one is of an absent key.
 			transaction.RecordSnapshotRow(keys.MakeSuccessor(readKey))
-			transaction.RecordLockedRow(rowKey, true)
+			transaction.GetSnapshotRows().RecordLockedRow(rowKey, true)
 			return transaction.LockReadRow(rowKey)
 		}
 		if table.world.config.MovesBeforePlainRead {
 			return table.swapOwnRow(ctx, transaction, readKey, rowKey, tuple)
 		}
-		transaction.RecordOverwrite(rowKey)
+		transaction.GetSnapshotRows().RecordOverwrite(rowKey)
 		return transaction.Put(rowKey, tuple)
 	})
 }
@@ -174,8 +174,8 @@ func (table *movedTable) swapOwnRow(ctx context.Context, transaction *txn.Transa
 	if !isFound || slices.Equal(otherKey, rowKey) || slices.Equal(otherKey, readKey) {
 		return err
 	}
-	transaction.RecordRemoval(rowKey)
-	transaction.RecordRemoval(otherKey)
+	transaction.GetSnapshotRows().RecordRemoval(rowKey)
+	transaction.GetSnapshotRows().RecordRemoval(otherKey)
 	return cmp.Or(transaction.Put(otherKey, table.encodeItem(otherKey, table.decodeItem(tuple))), transaction.Put(rowKey, table.encodeItem(rowKey, table.decodeItem(otherTuple))))
 }
 
@@ -210,7 +210,7 @@ func (table *movedTable) incrementRow(ctx context.Context) error {
 		if !slices.Equal(rowKey, readKey) {
 			table.world.statistics.MovedWriteCount++
 		}
-		transaction.RecordOverwrite(rowKey)
+		transaction.GetSnapshotRows().RecordOverwrite(rowKey)
 		return transaction.Put(rowKey, table.encodeItem(rowKey, next))
 	})
 	if err != nil || !transaction.HasWrites() {

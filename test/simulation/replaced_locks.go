@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -111,7 +112,7 @@ func (gateway *gateway) beginWithRecordedRead(ctx context.Context, key []byte) (
 	if err != nil {
 		return nil, err
 	}
-	record := new(txn.ReadRecord)
+	record := new(isolation.ReadRecord)
 	transaction.AddReadRecord(record)
 	record.AddRowKeys(key)
 	if _, _, err := transaction.Get(ctx, key); err != nil {

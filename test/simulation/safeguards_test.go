@@ -184,21 +184,6 @@ func TestSimulationFailsWithoutSafeguard(t *testing.T) {
 	}
 }
 
-// TestSafeguardsPreventOrphansWithoutPrefixMarkers covers a cluster whose upgrade is not finalized, and which thus has no serial order.
-func TestSafeguardsPreventOrphansWithoutPrefixMarkers(t *testing.T) {
-	const seedCount = 160
-	if os.Getenv(childVariable) == "" {
-		runInChildProcess(t)
-		return
-	}
-	clusterversion.PrefixMarkers.MinVersion = clusterversion.Current + 1
-	setThreadCount(min(runtime.NumCPU(), 12))
-	for _, name := range []string{"foreign_keys", "foreign_keys_with_late_children"} {
-		_, violations := runSeeds(1, seedCount, scenarios[name].runSeed)
-		require.Empty(t, violations, name)
-	}
-}
-
 // TestSafeguardsRetainLeasesWithoutConditions covers a cluster whose upgrade is not finalized.
 func TestSafeguardsRetainLeasesWithoutConditions(t *testing.T) {
 	const seedCount = 32

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"time"
 
-	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 )
 
 const maxSerialStatementGap = 40 * time.Millisecond
@@ -45,13 +45,13 @@ func (gateway *gateway) runSerialTransaction(ctx context.Context) {
 
 // readRecordedRow is a statement of its own.
 func (attempt *transaction) readRecordedRow(ctx context.Context, rowID int) (row, error) {
-	world, reads := attempt.gateway.world, new(txn.ReadRecord)
+	world, reads := attempt.gateway.world, new(isolation.ReadRecord)
 	attempt.BeginStatement()
 	if attempt.AddReadRecord(reads); world.drawChance(0.5) {
 		reads.AddRowKeys(world.makeRowKey(rowID))
 	} else {
 		for _, span := range world.listRowSpans(rowID, rowID+1) {
-			reads.AddSpan(span, txn.ScanOptions{}).AdvanceTo(nil)
+			reads.AddSpan(span, false, false).AdvanceTo(nil)
 		}
 	}
 	return attempt.readRow(ctx, attempt.View, attempt.record, rowID)

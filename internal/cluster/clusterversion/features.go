@@ -1,11 +1,5 @@
 package clusterversion
 
-// GuardBesideIngest is pb.Mutation.IgnoresSegment.
-var GuardBesideIngest = Feature{Name: "a unique guard that ignores an ingest", MinVersion: 6}
-
-// ShareMarkers covers pb.PrewriteRequest.ShareTimestamp, pb.GetRequest.IncludesShares and pb.Mutation.ExclusiveTimestamp.
-var ShareMarkers = Feature{Name: "a share marker", MinVersion: 6}
-
 // DualPasswordHashes is an account that stores the hashes of both authentication plugins.
 var DualPasswordHashes = Feature{Name: "a password for both authentication plugins", MinVersion: 6}
 
@@ -33,9 +27,6 @@ var DiskConfirmation = Feature{Name: "a confirmation that covers a disk's earlie
 
 // CommitApproval covers pb.ForwardRequest.NeedsApproval and pb.ForwardBatch.
 var CommitApproval = Feature{Name: "the approval of a forwarded statement's commit", MinVersion: 6}
-
-// ParallelCommits covers pb.KVRequest.IsDeferred, and forced commits.
-var ParallelCommits = Feature{Name: "parallel commits", MinVersion: 6}
 
 // RetainedSnapshots covers pb.Protection, the history of the catalog and the retention of a table.
 var RetainedSnapshots = Feature{Name: "AS OF or a table's retention", MinVersion: 6}
@@ -86,9 +77,6 @@ var CurrentConversions = Feature{Name: "this change of a column's values, which 
 // GeneratedColumns is pb.Column.GenerationExpression.
 var GeneratedColumns = Feature{Name: "a generated column", MinVersion: 6}
 
-// LockTable covers pb.RowLockOptions, the renewal of row locks and the search for deadlocks.
-var LockTable = Feature{Name: "NOWAIT or SKIP LOCKED", MinVersion: 6}
-
 // Views is pb.View.
 var Views = Feature{Name: "a view", MinVersion: 6}
 
@@ -112,12 +100,6 @@ var (
 
 // NumberModifiers are the parts of pb.Column.SqlType that scalar.NumberModifiers describes.
 var NumberModifiers = Feature{Name: "UNSIGNED on a fractional type, or (M,D) on a floating-point one", MinVersion: 6}
-
-// KeyspaceLinks lets the garbage collector rely on the links that gateways record between keyspaces.
-var KeyspaceLinks = Feature{Name: "garbage collection beside an unavailable range", MinVersion: 7}
-
-// PrefixMarkers covers pb.PrefixMarking and pb.PendingWrites.
-var PrefixMarkers = Feature{Name: "a prefix marker", MinVersion: 7}
 
 // NoRowOrigins means that no gateway needs pb.Mutation.Origin or sends pb.GetRequest.HistoryTimestamp.
 var NoRowOrigins = Feature{Name: "versions without row origins", MinVersion: 8}

@@ -12,7 +12,6 @@ import (
 	"slices"
 	"time"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
@@ -151,7 +150,7 @@ type linkCoverage struct {
 	revision  int64
 }
 
-// readLinkCoverage starts the coverage once no gateway of an earlier release can run.
+// readLinkCoverage starts the coverage in a new cluster, or in one whose earlier release has recorded no links.
 func (collector *garbageCollector) readLinkCoverage(ctx context.Context) (coverage linkCoverage, _ error) {
 	entry, err := collector.metadata.Get(ctx, metakv.LinkCoverageKey)
 	if err != nil {
@@ -161,9 +160,6 @@ func (collector *garbageCollector) readLinkCoverage(ctx context.Context) (covera
 		coverage.timestamp, err = metakv.DecodeNumber(entry)
 		coverage.isComplete, coverage.revision = err == nil && coverage.timestamp == 0, entry.ModRevision
 		return coverage, err
-	}
-	if !collector.kv.Gate.IsEnabled(clusterversion.KeyspaceLinks) {
-		return coverage, nil
 	}
 	timestamp, err := collector.kv.GetTimestamp(ctx)
 	if err != nil {

@@ -4,6 +4,8 @@ import (
 	"context"
 
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/operation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
@@ -19,10 +21,10 @@ func (view View) CanReadBlocks(keyspaceID uint32) bool {
 	transaction, span := view.transaction, keys.MakeKeyspaceSpan(keyspaceID)
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
-	isPossible := view.isSnapshot && transaction.reads == nil
-	if isPossible && transaction.writes != nil {
-		transaction.writes.AscendRange(write{key: span.StartKey}, write{key: span.EndKey}, func(buffered write) bool {
-			isPossible = buffered.operation == pb.Operation_OPERATION_LOCK
+	isPossible := view.isSnapshot && transaction.readSet == nil
+	if isPossible {
+		transaction.buffered.AscendSpan(span, func(buffered buffer.Write) bool {
+			isPossible = buffered.Operation == pb.Operation_OPERATION_LOCK
 			return isPossible
 		})
 	}
@@ -37,17 +39,17 @@ func (view View) NewBlockReader(ctx context.Context) (BlockReader, error) {
 
 // CutSpanPrefix is kvclient.Client.CutSpanPrefix with the timeout of a read.
 func (reader BlockReader) CutSpanPrefix(ctx context.Context, span *pb.Span, maxPieceCount int) ([]*kvclient.Piece, error) {
-	ctx, cancel := reader.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := reader.client.runtime.WithTimeout(ctx, operation.Timeout)
 	defer cancel()
 	pieces, err := reader.client.kv.CutSpanPrefix(ctx, span, maxPieceCount)
-	return pieces, convertError(err)
+	return pieces, operation.ConvertError(err)
 }
 
 // ReadBlockPage is kvclient.Client.ReadBlockPage at the reader's timestamp, in the stores' admission class for queries.
 func (reader BlockReader) ReadBlockPage(ctx context.Context, options kvclient.ScanOptions, limitBytes int) (kvclient.BlockPage, error) {
-	ctx, cancel := reader.client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := reader.client.runtime.WithTimeout(ctx, operation.Timeout)
 	defer cancel()
 	options.Timestamp, options.ForcedListTimestamp, options.IsQuery = reader.timestamp, reader.forcedListTimestamp, true
 	page, err := reader.client.kv.ReadBlockPage(ctx, options, limitBytes)
-	return page, convertError(err)
+	return page, operation.ConvertError(err)
 }

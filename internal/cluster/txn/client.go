@@ -1,62 +1,48 @@
-// Package txn implements snapshot-isolation transactions by one-phase and Percolator-style two-phase
-// commit.
+// Package txn runs transactions. It decides at which timestamp each read takes place, and composes four packages:
+// buffer holds the writes, locks makes writers wait for each other, isolation validates the reads, and commit makes the writes durable.
+// None of the four imports locks, isolation or commit. commit.go has the whole path from Commit to a commit.Request.
 //
 // Invariants:
-//   - A transaction is committed if its primary key, always in a table, is committed. A parallel
-//     commit is also committed once all its keys are staged (parallel_commit.go).
-//   - Each key is locked before the commit timestamp is taken, or its leader confirms that no read has passed
-//     that timestamp.
 //   - A row or guard conflicts with every version since the timestamp at which it was read (interactive.go).
-//   - A start timestamp names at most one commit, and no outcome is recorded without one (type identity).
-//   - A prewrite waits only for older transactions, and a reader holds no locks, so they form no wait cycle.
-//   - A transaction that has sent a prewrite waits for no row lock. A cycle of waits for row locks is detected.
+//   - A transaction reveals a speculative read, or one of its group's writes, only after that is confirmed or committed.
+//   - The client's reader hold is at or below the snapshot of each of its transactions.
 //   - Commit returns an error other than ErrOutcomeUnknown only if the transaction can never commit.
 package txn
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/txn/commit"
+	"rangefill/internal/cluster/txn/isolation"
+	"rangefill/internal/cluster/txn/locks"
+	"rangefill/internal/cluster/txn/operation"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/rpc/pb"
 )
 
 const (
-	// operationTimeout bounds each read and each commit phase while ranges are unavailable.
-	operationTimeout = time.Minute
-	// maintenanceInterval is the period of lock extensions and of reader-hold updates.
-	maintenanceInterval = time.Second
-	holdLeaseTTL        = 30 * time.Second
+	holdLeaseTTL = 30 * time.Second
 	// shutdownTimeout bounds the wait for asynchronous commits and the removal of the reader hold.
 	shutdownTimeout = 2 * time.Second
 )
 
 // Client starts transactions. It is safe for concurrent use; a process needs one.
 type Client struct {
-	kv       *kvclient.Client
-	metadata metakv.Store
-	runtime  concurrency.Runtime
-	queues   *keyQueues
-	spares   spareTimestamps
-	starved  starvedReads
-	swept    sweptKeyspaces
-	links    *gc.LinkRecorder
-	// cleanups counts the asynchronous commits and rollbacks of secondary keys.
-	cleanups *taskCounter
-	// newestTimestamp is one of the last timestamps that the oracle has issued to this client.
-	newestTimestamp atomic.Uint64
-	minRoundTrip    atomic.Int64
-	stagingTimeout  stagingTimeout
-	oracleSilence   oracleSilence
+	kv          *kvclient.Client
+	metadata    metakv.Store
+	runtime     concurrency.Runtime
+	environment *operation.Environment
+	committer   *commit.Committer
+	queues      *locks.Queues
+	starved     isolation.StarvedReads
+	swept       sweptKeyspaces
 
 	mutex sync.Mutex
 	// active maps each running transaction to its start timestamp, or to a lower bound until it has one.
@@ -67,10 +53,10 @@ type Client struct {
 
 // NewClient returns a client. Run must be running for long transactions to succeed.
 func NewClient(kv *kvclient.Client, metadata metakv.Store) *Client {
-	runtime := kv.GetRuntime()
+	environment := operation.NewEnvironment(kv)
 	return &Client{
-		kv: kv, metadata: metadata, runtime: runtime, active: map[*Transaction]uint64{},
-		queues: newKeyQueues(runtime), links: gc.NewLinkRecorder(runtime, metadata), cleanups: &taskCounter{condition: concurrency.NewCondition(runtime)},
+		kv: kv, metadata: metadata, runtime: environment.Runtime, active: map[*Transaction]uint64{},
+		environment: environment, committer: commit.NewCommitter(environment, metadata), queues: locks.NewQueues(environment.Runtime),
 	}
 }
 
@@ -81,14 +67,13 @@ func (client *Client) Begin(ctx context.Context) (*Transaction, error) {
 
 func (client *Client) beginAfterLocks(ctx context.Context, plan RetryPlan) (*Transaction, error) {
 	transaction := client.newTransaction()
-	transaction.retry = plan
-	if plan.locks.lossCount > 0 {
-		if err := transaction.acquireRetryLocks(ctx); err != nil {
+	if transaction.rowLocks.SetPlan(plan); plan.HasRetryLocks() {
+		if err := transaction.rowLocks.AcquireRetryLocks(ctx); err != nil {
 			transaction.Rollback()
 			return nil, err
 		}
 	}
-	ctx, cancel := client.runtime.WithTimeout(ctx, operationTimeout)
+	ctx, cancel := client.runtime.WithTimeout(ctx, operation.Timeout)
 	defer cancel()
 	transaction.beginTime = client.runtime.Now()
 	if err := transaction.takeSnapshot(ctx); err != nil {
@@ -100,7 +85,8 @@ func (client *Client) beginAfterLocks(ctx context.Context, plan RetryPlan) (*Tra
 
 func (client *Client) newTransaction() *Transaction {
 	transaction := &Transaction{client: client, beginTime: client.runtime.Now()}
-	transaction.View = View{transaction: transaction}
+	transaction.View, transaction.scope.Environment = View{transaction: transaction}, client.environment
+	transaction.rowLocks = locks.MakeHolder(&transaction.scope, client.queues)
 	client.mutex.Lock()
 	defer client.mutex.Unlock()
 	client.active[transaction] = client.minStartTimestamp
@@ -113,7 +99,7 @@ func (client *Client) Run(ctx context.Context) {
 	group, _ := concurrency.NewGroup(ctx, client.runtime, 0)
 	for _, maintainLocks := range []func(context.Context){client.extendLocks, client.renewRowLocks} {
 		group.Go(func() error {
-			for concurrency.Sleep(ctx, client.runtime, maintenanceInterval) == nil {
+			for concurrency.Sleep(ctx, client.runtime, operation.MaintenanceInterval) == nil {
 				maintainLocks(ctx)
 			}
 			return nil
@@ -124,18 +110,46 @@ func (client *Client) Run(ctx context.Context) {
 		if err := client.publishHold(ctx, &lease); err != nil && ctx.Err() == nil {
 			slog.Debug("failed to publish the reader hold", "error", err)
 		}
-		if concurrency.Sleep(ctx, client.runtime, maintenanceInterval) != nil {
+		if concurrency.Sleep(ctx, client.runtime, operation.MaintenanceInterval) != nil {
 			break
 		}
 	}
 	_ = group.Wait()
 	ctx, cancel := client.runtime.WithTimeout(context.WithoutCancel(ctx), shutdownTimeout)
 	defer cancel()
-	client.cleanups.waitUntilIdle(ctx)
+	client.committer.WaitForCleanups(ctx)
 	if lease != 0 {
 		// If this fails, the lease expires.
 		_ = client.metadata.RevokeLease(ctx, lease)
 	}
+}
+
+func (client *Client) extendLocks(ctx context.Context) {
+	client.committer.ExtendLocks(ctx, collectPointers(client, func(scope *operation.Scope) *operation.PrimaryLock { return scope.ExtendedLock.Load() }))
+}
+
+func (client *Client) renewRowLocks(ctx context.Context) {
+	locks.RenewOwners(ctx, client.kv, collectPointers(client, func(scope *operation.Scope) *kvclient.RowOwner { return scope.RenewedOwner.Load() }))
+}
+
+// collectPointers returns those results of loadPointer for the running transactions that are not nil, in any order.
+func collectPointers[Value any](client *Client, loadPointer func(*operation.Scope) *Value) (pointers []*Value) {
+	client.mutex.Lock()
+	defer client.mutex.Unlock()
+	for transaction := range client.active {
+		if pointer := loadPointer(&transaction.scope); pointer != nil {
+			pointers = append(pointers, pointer)
+		}
+	}
+	return pointers
+}
+
+// GetHotRows returns the rows that the client knows to be contended.
+func (client *Client) GetHotRows() *locks.HotRows { return client.queues.GetHotRows() }
+
+// ResolveCommit is commit.Committer.ResolveCommit.
+func (client *Client) ResolveCommit(ctx context.Context, id *pb.CommitID) (isCommitted bool, err error) {
+	return client.committer.ResolveCommit(ctx, id)
 }
 
 // SetLockOwners is kvclient.Client.SetLockOwners.
@@ -143,23 +157,19 @@ func (client *Client) SetLockOwners(owners kvclient.LockOwners) { client.kv.SetL
 
 // GetMinRoundTrip returns the shortest time in which Run has obtained a timestamp, or 0.
 func (client *Client) GetMinRoundTrip() time.Duration {
-	return time.Duration(client.minRoundTrip.Load())
+	return client.environment.Oracle.GetMinRoundTrip()
 }
 
 // publishHold writes a timestamp at or below the start of every running and future transaction.
 func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) error {
 	ctx, cancel := client.runtime.WithTimeout(ctx, holdLeaseTTL/6)
 	defer cancel()
-	startUptime := client.runtime.GetUptime()
-	issued, err := client.issueIdentity(ctx)
+	issued, err := client.environment.Oracle.MeasureRoundTrip(ctx)
 	if err != nil {
 		return err
 	}
-	if roundTrip := client.runtime.GetUptime() - startUptime; roundTrip < cmp.Or(client.GetMinRoundTrip(), math.MaxInt64) {
-		client.minRoundTrip.Store(int64(roundTrip))
-	}
 	client.mutex.Lock()
-	holdTimestamp := issued.timestamp
+	holdTimestamp := issued.GetTimestamp()
 	client.minStartTimestamp = holdTimestamp
 	for _, lowerBound := range client.active {
 		holdTimestamp = min(holdTimestamp, lowerBound)
@@ -178,24 +188,4 @@ func (client *Client) publishHold(ctx context.Context, lease *metakv.LeaseID) er
 		*lease = 0
 	}
 	return err
-}
-
-// taskCounter tracks background tasks.
-type taskCounter struct {
-	condition *concurrency.Condition
-	count     int
-}
-
-func (counter *taskCounter) addCount(delta int) {
-	counter.condition.Lock()
-	defer counter.condition.Unlock()
-	if counter.count += delta; counter.count == 0 {
-		counter.condition.Broadcast()
-	}
-}
-
-func (counter *taskCounter) waitUntilIdle(ctx context.Context) {
-	counter.condition.Lock()
-	defer counter.condition.Unlock()
-	_ = counter.condition.WaitUntil(ctx, func() bool { return counter.count == 0 })
 }

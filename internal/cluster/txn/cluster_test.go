@@ -144,7 +144,6 @@ func TestTransactionsOnACluster(t *testing.T) {
 	}{
 		{"reads match a model", testReadsMatchModel},
 		{"first committer wins", testFirstCommitterWins},
-		{"share fails a writer whose gate lags", testShareBesideLaggingGate},
 		{"abandoned locks are resolved", testAbandonedLocks},
 		{"suspected owner loses its locks", testSuspectedOwner},
 		{"slow commit keeps its locks", testSlowCommit},

@@ -6,8 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"github.com/google/btree"
-
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/commit"
+	"rangefill/internal/cluster/txn/locks"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -35,10 +36,10 @@ type commitGroup struct {
 	// predecessor is the member that passed the key last. It does not change until finished is set.
 	predecessor *Transaction
 	// inherited holds the writes of the earlier members, and checks their timestamp checks.
-	inherited Savepoint
-	locks     *rowLocks
+	inherited buffer.Savepoint
+	rowLocks  *locks.Set
 	checks    []func(uint64) error
-	approvers []Approver
+	approvers []commit.Approver
 
 	finished concurrency.Event
 	err      error
@@ -47,12 +48,13 @@ type commitGroup struct {
 // joinGroup starts a member with its predecessor's writes, and with its snapshot or speculative read.
 func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) error) *Transaction {
 	transaction, predecessor := client.newTransaction(), group.predecessor
-	transaction.group, transaction.beginTime, transaction.locks = group, predecessor.beginTime, group.locks
+	transaction.group, transaction.beginTime = group, predecessor.beginTime
+	transaction.rowLocks.ReplaceSet(group.rowLocks)
 	if !faults.IsDisabled(faults.GroupApproval) {
 		transaction.approvers = group.approvers
 	}
 	if predecessor.speculation == nil {
-		transaction.setIdentity(predecessor.identity)
+		transaction.setID(predecessor.id)
 	} else {
 		state := *predecessor.speculation
 		state.checkSnapshot = checkSnapshot
@@ -64,41 +66,42 @@ func (client *Client) joinGroup(group *commitGroup, checkSnapshot func(uint64) e
 
 // finishWrites commits writes, or has a later member of the transaction's group commit them, and
 // releases the transaction's keys.
-func (transaction *Transaction) finishWrites(ctx context.Context, writes Savepoint, checkTimestamp func(uint64) error) error {
+func (transaction *Transaction) finishWrites(ctx context.Context, writes buffer.Savepoint, checkTimestamp func(uint64) error) error {
 	client, group := transaction.client, transaction.group
 	defer transaction.releaseKeys()
-	plan := transaction.planRetry(writes.writes)
-	canPass := plan.IsGroupable && len(transaction.retry.RowKeys) == 1 && bytes.Equal(plan.RowKeys[0], transaction.retry.RowKeys[0]) && writes.sizeBytes < maxGroupBytes
+	plan := transaction.planRetry(writes.Writes)
+	canPass := plan.IsGroupable && len(transaction.rowLocks.Plan.RowKeys) == 1 && bytes.Equal(plan.RowKeys[0], transaction.rowLocks.Plan.RowKeys[0]) && writes.GetSizeBytes() < maxGroupBytes
 	if group == nil && canPass {
 		group = &commitGroup{creationTime: client.runtime.Now(), finished: client.runtime.NewEvent()}
 	}
 	if group == nil {
-		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan, writes.writes)
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.Writes, checkTimestamp), plan, writes.Writes)
 	}
 	if group.inherited = writes; checkTimestamp != nil {
 		group.checks = append(group.checks, checkTimestamp)
 	}
 	if canPass && client.runtime.Now().Sub(group.creationTime) < maxGroupDuration && transaction.passGroup(group) {
-		transaction.retry.RowKeys, transaction.locks = nil, nil
+		transaction.rowLocks.Plan.RowKeys = nil
+		transaction.rowLocks.ReplaceSet(nil)
 		_ = group.finished.Wait(context.WithoutCancel(ctx))
-		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
+		return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.Writes)
 	}
 	if transaction.group == nil {
 		// No other transaction has joined.
-		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.writes, checkTimestamp), plan, writes.writes)
+		return transaction.planRetryAfter(transaction.commitWrites(ctx, writes.Writes, checkTimestamp), plan, writes.Writes)
 	}
 	// One member's cancellation must not fail the others.
-	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.writes, group.checkTimestamp)
+	group.err = transaction.commitWrites(context.WithoutCancel(ctx), writes.Writes, group.checkTimestamp)
 	group.finished.Set()
-	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.writes)
+	return transaction.planRetryAfter(group.getMemberError(plan.RowKeys[0]), plan, writes.Writes)
 }
 
 // passGroup returns false if no retry waits for the row.
 func (transaction *Transaction) passGroup(group *commitGroup) bool {
 	requestApproval := transaction.prepareEarlyApproval(group)
 	defer requestApproval()
-	group.predecessor, group.locks, group.approvers = transaction, transaction.locks, transaction.approvers
-	return transaction.client.queues.passKey(transaction.retry.RowKeys[0], group)
+	group.predecessor, group.rowLocks, group.approvers = transaction, transaction.rowLocks.GetSet(), transaction.approvers
+	return transaction.client.queues.PassKey(transaction.rowLocks.Plan.RowKeys[0], group)
 }
 
 // getMemberError turns a failure into a conflict, even for the member that caused it: what that
@@ -113,9 +116,9 @@ func (group *commitGroup) getMemberError(rowKey []byte) error {
 // leaveGroup finishes a member without its own writes. It returns a *ConflictError unless what the
 // member has read was a snapshot and is committed.
 func (transaction *Transaction) leaveGroup() error {
-	plan, rowKey := transaction.retry, transaction.retry.RowKeys[0]
+	plan, rowKey := transaction.rowLocks.Plan, transaction.rowLocks.Plan.RowKeys[0]
 	if !transaction.hasReadNoOtherKey(rowKey) {
-		plan = plan.makeUngrouped()
+		plan = plan.MakeUngrouped()
 	}
 	// This member's approver would take the group's commit for its own.
 	if !faults.IsDisabled(faults.ApprovalWithdrawal) {
@@ -125,7 +128,7 @@ func (transaction *Transaction) leaveGroup() error {
 	if err == nil && plan.IsGroupable {
 		return nil
 	}
-	transaction.nextRetry = plan
+	transaction.rowLocks.NextPlan = plan
 	return &ConflictError{Key: rowKey, Reason: "the transaction read uncommitted writes of its group"}
 }
 
@@ -145,35 +148,33 @@ func (group *commitGroup) checkTimestamp(commitTimestamp uint64) error {
 	return nil
 }
 
-// planRetry returns a groupable plan, or an empty one.
-func (transaction *Transaction) planRetry(writes *btree.BTreeG[write]) RetryPlan {
-	plan := RetryPlan{sequence: transaction.retry.sequence}
-	var lastRow write
-	writes.Ascend(func(buffered write) bool {
-		if buffered.isRow {
-			plan.RowKeys, lastRow = append(plan.RowKeys, buffered.key), buffered
-		}
-		return len(plan.RowKeys) <= 1
-	})
-	// A transaction that only locks a row returns rows before it commits, and the failure of an
-	// insert could not be attributed to one member.
-	plan.IsGroupable = transaction.isRetryable && len(plan.RowKeys) == 1 && transaction.hasReadNoOtherKey(lastRow.key) &&
-		lastRow.operation != pb.Operation_OPERATION_LOCK && !lastRow.isExpectedAbsent
-	return plan
+// RequireApproval precedes Commit. The commit of a group needs the approval of every member whose writes it has.
+func (transaction *Transaction) RequireApproval(approver commit.Approver) {
+	transaction.approvers = append(transaction.approvers, approver)
 }
 
-// planRetryAfter returns err, the result of committing writes. After a conflict with another
-// writer, GetRetryPlan returns plan if that is groupable, and otherwise one that locks their keys.
-func (transaction *Transaction) planRetryAfter(err error, plan RetryPlan, writes *btree.BTreeG[write]) error {
-	conflict := findWriteConflict(err)
-	if conflict == nil {
-		return err
+// prepareEarlyApproval lets a member of group request its own approval while later members run. It must then call requestEarly.
+func (transaction *Transaction) prepareEarlyApproval(group *commitGroup) (requestEarly func()) {
+	state, last := transaction.speculation, len(transaction.approvers)-1
+	if state == nil || state.earlyID.IsZero() || last != len(group.approvers) {
+		return func() {}
 	}
-	if transaction.nextRetry = plan; !plan.IsGroupable {
-		transaction.nextRetry = RetryPlan{locks: chooseRetryLocks(transaction.retry.locks, writes, transaction.client.hasShareMarkers())}
-		if conflict.needsReadLocks {
-			transaction.nextRetry.locks.addReadTables(transaction.latestReads.listUnlockedRecords())
+	// An approval repeats only the start timestamp, so the primary key must be final.
+	expectedID := commit.PredictCommitID(state.earlyID, transaction.rowLocks.Plan.RowKeys[0])
+	if expectedID == nil {
+		return func() {}
+	}
+	requestApproval, isRequested := transaction.approvers[last], transaction.client.runtime.NewEvent()
+	var waitForApproval func(context.Context) error
+	transaction.approvers[last] = func(id *pb.CommitID) func(context.Context) error {
+		if _ = isRequested.Wait(context.Background()); id.EqualVT(expectedID) || faults.IsDisabled(faults.EarlyApprovalCheck) {
+			return waitForApproval
 		}
+		// A later member has taken a snapshot.
+		return requestApproval(id)
 	}
-	return err
+	return func() {
+		waitForApproval = requestApproval(expectedID)
+		isRequested.Set()
+	}
 }

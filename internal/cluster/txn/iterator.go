@@ -6,8 +6,9 @@ import (
 	"context"
 	"math"
 
-	"github.com/google/btree"
-
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/isolation"
+	"rangefill/internal/cluster/txn/operation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -16,7 +17,6 @@ import (
 const (
 	defaultFirstPageRowCount = 32
 	pageGrowthFactor         = 4
-	maxPageRowCount          = 8192
 )
 
 // ScanOptions describes a scan within one keyspace.
@@ -32,7 +32,7 @@ type ScanOptions struct {
 	// CheckPage, if set, runs after each page has been read. Its error fails the scan.
 	CheckPage func(ctx context.Context) error
 	// Index is required for an exact scan of a secondary index in an interactive transaction with writes.
-	Index *Index
+	Index *buffer.Index
 }
 
 // Iterator merges the snapshot with the writes that were buffered when Scan was called. It needs no
@@ -43,8 +43,8 @@ type Iterator struct {
 	// err is a failure of Scan.
 	err           error
 	isAheadOfView bool
-	// writtenRows is set if writes is the overlay of an index.
-	writtenRows *btree.BTreeG[write]
+	// writtenRows is empty unless writes is the overlay of an index.
+	writtenRows buffer.Writes
 
 	page         []*pb.KeyValue
 	pageRowCount int
@@ -53,10 +53,10 @@ type Iterator struct {
 	// unreadSpan is the part of the snapshot after page.
 	unreadSpan *pb.Span
 
-	writes *btree.BTreeG[write]
+	writes buffer.Writes
 	// unmergedSpan is the part of writes after nextWrite.
 	unmergedSpan *pb.Span
-	nextWrite    write
+	nextWrite    buffer.Write
 	hasNextWrite bool
 }
 
@@ -67,17 +67,19 @@ func (view View) Scan(span *pb.Span, options ScanOptions) *Iterator {
 	transaction.hasOtherReads = true
 	transaction.mutex.Unlock()
 	iterator := &Iterator{
-		view: view, options: options, pageRowCount: min(options.FirstPageRowCount, maxPageRowCount),
-		unreadSpan: span, writes: transaction.CreateSavepoint().writes,
+		view: view, options: options, pageRowCount: min(options.FirstPageRowCount, isolation.MaxPageRowCount),
+		unreadSpan: span, writes: transaction.CreateSavepoint().Writes,
 	}
 	if iterator.pageRowCount <= 0 {
 		iterator.pageRowCount = defaultFirstPageRowCount
 	}
-	if iterator.writes != nil && options.Index != nil && transaction.interactive != nil && !span.IsEmpty() && !faults.IsDisabled(faults.IndexOverlay) {
+	if iterator.writes.Len() > 0 && options.Index != nil && transaction.interactive != nil && !span.IsEmpty() && !faults.IsDisabled(faults.IndexOverlay) {
 		iterator.writtenRows = iterator.writes
-		iterator.writes, iterator.err = transaction.getWrittenEntries(keys.GetKeyspaceID(span.StartKey), options.Index)
+		transaction.mutex.Lock()
+		iterator.writes, iterator.err = transaction.buffered.GetWrittenEntries(keys.GetKeyspaceID(span.StartKey), options.Index)
+		transaction.mutex.Unlock()
 	}
-	if iterator.writes != nil && !span.IsEmpty() {
+	if iterator.writes.Len() > 0 && !span.IsEmpty() {
 		iterator.unmergedSpan = &pb.Span{StartKey: span.StartKey, EndKey: span.EndKey}
 		iterator.advanceWrite()
 	}
@@ -112,16 +114,16 @@ func (iterator *Iterator) Next(ctx context.Context) (key, value []byte, err erro
 		if err := iterator.recordPassedWrite(buffered); err != nil {
 			return nil, nil, err
 		}
-		if buffered.operation == pb.Operation_OPERATION_PUT {
-			return buffered.key, buffered.value, nil
+		if buffered.Operation == pb.Operation_OPERATION_PUT {
+			return buffered.Key, buffered.Value, nil
 		}
 	}
 }
 
-func (iterator *Iterator) recordPassedWrite(buffered write) (err error) {
-	rowKey := buffered.key
-	if iterator.writtenRows != nil {
-		rowKey, err = iterator.options.Index.AppendRowKey(nil, buffered.key)
+func (iterator *Iterator) recordPassedWrite(buffered buffer.Write) (err error) {
+	rowKey := buffered.Key
+	if iterator.writtenRows.Len() > 0 {
+		rowKey, err = iterator.options.Index.AppendRowKey(nil, buffered.Key)
 	}
 	iterator.view.recordPassedRow(rowKey)
 	return err
@@ -141,9 +143,9 @@ func (iterator *Iterator) compareHeads() int {
 	case len(iterator.page) == 0:
 		return 1
 	case iterator.options.IsReverse:
-		return bytes.Compare(iterator.nextWrite.key, iterator.page[0].Key)
+		return bytes.Compare(iterator.nextWrite.Key, iterator.page[0].Key)
 	default:
-		return bytes.Compare(iterator.page[0].Key, iterator.nextWrite.key)
+		return bytes.Compare(iterator.page[0].Key, iterator.nextWrite.Key)
 	}
 }
 
@@ -156,7 +158,7 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	ctx, cancel := transaction.makeOperationContext(ctx)
+	ctx, cancel := transaction.scope.MakeContext(ctx)
 	defer cancel()
 	iterator.isAheadOfView = timestamp < iterator.options.MinTimestamp
 	request := &pb.ScanRequest{
@@ -165,7 +167,7 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 	}
 	page, unreadSpan, err := transaction.client.kv.ScanPage(ctx, request)
 	if err != nil {
-		return convertError(err)
+		return operation.ConvertError(err)
 	}
 	if checkPage := iterator.options.CheckPage; checkPage != nil {
 		if err := checkPage(ctx); err != nil {
@@ -173,10 +175,10 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 		}
 	}
 	transaction.recordStoredRead()
-	transaction.recordPageRead(request, unreadSpan, page)
+	transaction.readSet.RecordPage(request, unreadSpan, page)
 	isFull := len(page) >= iterator.pageRowCount
-	if iterator.writtenRows != nil {
-		if page, err = iterator.options.Index.removeWrittenRows(page, iterator.writtenRows, iterator.view); err != nil {
+	if iterator.writtenRows.Len() > 0 {
+		if page, err = iterator.removeWrittenRows(page); err != nil {
 			return err
 		}
 	}
@@ -185,30 +187,28 @@ func (iterator *Iterator) readPage(ctx context.Context) error {
 		iterator.unreadBytes += len(pair.Key) + len(pair.Value)
 	}
 	if isFull && iterator.unreadBytes*pageGrowthFactor <= cmp.Or(iterator.options.MaxGrownPageBytes, math.MaxInt) {
-		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, maxPageRowCount)
+		iterator.pageRowCount = min(iterator.pageRowCount*pageGrowthFactor, isolation.MaxPageRowCount)
 	}
 	return nil
 }
 
-// advanceWrite moves nextWrite to the next buffered put or delete.
 func (iterator *Iterator) advanceWrite() {
-	span := iterator.unmergedSpan
-	iterator.hasNextWrite = false
-	visitWrite := func(buffered write) bool {
-		if iterator.options.IsReverse && bytes.Equal(buffered.key, span.EndKey) {
-			return true
+	iterator.nextWrite, iterator.hasNextWrite = iterator.writes.TakeNextChange(iterator.unmergedSpan, iterator.options.IsReverse)
+}
+
+// removeWrittenRows removes from page the entries of the rows that the transaction changes.
+func (iterator *Iterator) removeWrittenRows(page []*pb.KeyValue) (_ []*pb.KeyValue, err error) {
+	var rowKey []byte
+	kept := page[:0]
+	for _, pair := range page {
+		if rowKey, err = iterator.options.Index.AppendRowKey(rowKey[:0], pair.Key); err != nil {
+			return nil, err
 		}
-		if !span.ContainsKey(buffered.key) {
-			return false
+		if _, isChanged := iterator.writtenRows.FindChange(rowKey); !isChanged {
+			kept = append(kept, pair)
+		} else {
+			iterator.view.recordPassedRow(rowKey)
 		}
-		iterator.nextWrite, iterator.hasNextWrite = buffered, buffered.operation != pb.Operation_OPERATION_LOCK
-		return !iterator.hasNextWrite
 	}
-	if iterator.options.IsReverse {
-		iterator.writes.DescendLessOrEqual(write{key: span.EndKey}, visitWrite)
-		span.EndKey = iterator.nextWrite.key
-	} else {
-		iterator.writes.AscendGreaterOrEqual(write{key: span.StartKey}, visitWrite)
-		span.StartKey = keys.MakeSuccessor(iterator.nextWrite.key)
-	}
+	return kept, nil
 }

@@ -22,13 +22,18 @@ func (unreachableOracle) GetTimestamp(ctx context.Context) (uint64, error) {
 	return 0, ctx.Err()
 }
 
+func receiveFirstTimestamp(t *testing.T, client *Client) {
+	_, err := client.environment.Oracle.ReceiveID(t.Context(), func(context.Context) (uint64, error) { return 1, nil })
+	require.NoError(t, err)
+}
+
 func TestHotRowCommitFailsWithoutOracle(t *testing.T) {
 	for _, hasWrite := range []bool{true, false} {
 		synctest.Test(t, func(t *testing.T) {
 			kv, key := kvclient.New(concurrency.System, unreachableOracle{}), append(keys.AppendPrefix(nil, 1), 'a')
 			kv.UpdateRoutes([]*pb.RangeRoute{{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1), Replicas: []*pb.Replica{{StoreId: 1}}}}})
 			client := NewClient(kv, nil)
-			client.newestTimestamp.Store(1)
+			receiveFirstTimestamp(t, client)
 			transaction, err := client.BeginRetry(t.Context(), RetryPlan{RowKeys: [][]byte{key}, IsGroupable: true}, nil)
 			require.NoError(t, err)
 			if hasWrite {
@@ -46,8 +51,8 @@ func TestClientWithoutOracleRequestsNoRowLock(t *testing.T) {
 		kv, key := kvclient.New(concurrency.System, unreachableOracle{}), append(keys.AppendPrefix(nil, 1), 'a')
 		kv.UpdateRoutes([]*pb.RangeRoute{{Range: &pb.RangeDescriptor{Span: keys.MakeKeyspaceSpan(1), Replicas: []*pb.Replica{{StoreId: 1}}}}})
 		client := NewClient(kv, nil)
-		client.newestTimestamp.Store(1)
-		ctx, cancel := context.WithTimeout(t.Context(), maxOracleSilence)
+		receiveFirstTimestamp(t, client)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
 		defer cancel()
 		_, err := client.Begin(ctx)
 		require.ErrorIs(t, err, context.DeadlineExceeded)
@@ -56,6 +61,6 @@ func TestClientWithoutOracleRequestsNoRowLock(t *testing.T) {
 		require.NoError(t, err)
 		transaction.MarkRetryable()
 		require.ErrorIs(t, transaction.LockRows(t.Context(), [][]byte{key}, LockOptions{}, nil), context.DeadlineExceeded)
-		require.Nil(t, transaction.locks)
+		require.Nil(t, transaction.rowLocks.GetSet())
 	})
 }

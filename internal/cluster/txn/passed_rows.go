@@ -8,18 +8,18 @@ import (
 	"maps"
 	"slices"
 
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/platform/faults"
 )
 
 // passedRows are the buffered rows on which the current statement's reads depend. Transaction.mutex guards them.
 type passedRows struct {
-	byKey         map[string]write
+	byKey         map[string]buffer.Write
 	hasStoredRead bool
 	// hasLatestRead is set if a write or a locking read has used one of the rows.
 	hasLatestRead bool
 }
-
-var errRowChanged = &ConflictError{Reason: "another transaction has changed a row that this one has written or locked"}
 
 // recordPassedRow follows a read that has used the buffered row with rowKey in place of the stored one.
 func (view View) recordPassedRow(rowKey []byte) {
@@ -29,18 +29,15 @@ func (view View) recordPassedRow(rowKey []byte) {
 	}
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
-	if transaction.writes == nil {
-		return
-	}
-	buffered, _ := transaction.writes.Get(write{key: rowKey})
-	if !buffered.isRow || view.isSnapshot && state.snapshotTimestamp <= buffered.readTimestamp {
+	buffered, _ := transaction.buffered.Get(rowKey)
+	if !buffered.IsRow || view.isSnapshot && state.snapshotRows.Timestamp <= buffered.ReadTimestamp {
 		return
 	}
 	if state.passedRows.byKey == nil {
-		state.passedRows.byKey = map[string]write{}
+		state.passedRows.byKey = map[string]buffer.Write{}
 	}
 	state.passedRows.hasLatestRead = state.passedRows.hasLatestRead || !view.isSnapshot
-	state.passedRows.byKey[string(rowKey)] = write{key: buffered.key, readTimestamp: buffered.readTimestamp}
+	state.passedRows.byKey[string(rowKey)] = buffer.Write{Key: buffered.Key, ReadTimestamp: buffered.ReadTimestamp}
 }
 
 func (transaction *Transaction) recordStoredRead() {
@@ -71,5 +68,5 @@ func (transaction *Transaction) CheckPassedRows(ctx context.Context) error {
 			return err
 		}
 	}
-	return transaction.checkUnchanged(ctx, slices.Collect(maps.Values(passed.byKey)), errRowChanged)
+	return transaction.makeReader().CheckUnchanged(ctx, slices.Collect(maps.Values(passed.byKey)), isolation.ErrRowChanged)
 }

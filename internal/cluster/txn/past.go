@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"rangefill/internal/cluster/gc"
+	"rangefill/internal/cluster/txn/operation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/faults"
 )
@@ -56,7 +57,7 @@ func (view View) PrepareIndexReads(ctx context.Context, keyspaceID uint32) (View
 	client := view.transaction.client
 	swept := client.swept.mergeSweep(keyspaceID, sweptRows{})
 	if swept.maxTimestamp < view.fixedTimestamp {
-		ctx, cancel := view.transaction.makeOperationContext(ctx)
+		ctx, cancel := view.transaction.scope.MakeContext(ctx)
 		defer cancel()
 		maxTimestamp := max(view.fixedTimestamp, keys.AddDuration(view.forcedListTimestamp, -minSweptLockAge))
 		var err error
@@ -64,7 +65,7 @@ func (view View) PrepareIndexReads(ctx context.Context, keyspaceID uint32) (View
 			swept.endTimestamp, err = client.kv.GetTimestamp(ctx)
 		}
 		if err != nil {
-			return view, fmt.Errorf("resolve the locks of keyspace_id=%d: %w", keyspaceID, convertError(err))
+			return view, fmt.Errorf("resolve the locks of keyspace_id=%d: %w", keyspaceID, operation.ConvertError(err))
 		}
 		client.swept.mergeSweep(keyspaceID, swept)
 	}

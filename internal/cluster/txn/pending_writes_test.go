@@ -12,7 +12,7 @@ import (
 
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
-	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -21,20 +21,20 @@ import (
 func TestLaterLockHidesNoCommitFromValidation(t *testing.T) {
 	cluster := startCluster(t)
 	t.Run("lookup", func(t *testing.T) {
-		requireEarlierSerialTimestamp(t, commitBesideLaterLock(t, newFixture(t, cluster), func(record *txn.ReadRecord, key []byte) { record.AddRowKeys(key) }))
+		requireEarlierSerialTimestamp(t, commitBesideLaterLock(t, newFixture(t, cluster), func(record *isolation.ReadRecord, key []byte) { record.AddRowKeys(key) }))
 	})
 	t.Run("scan", func(t *testing.T) {
-		requireEarlierSerialTimestamp(t, commitBesideLaterLock(t, newFixture(t, cluster), func(record *txn.ReadRecord, key []byte) {
-			record.AddSpan(&pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, txn.ScanOptions{}).AdvanceTo(nil)
+		requireEarlierSerialTimestamp(t, commitBesideLaterLock(t, newFixture(t, cluster), func(record *isolation.ReadRecord, key []byte) {
+			record.AddSpan(&pb.Span{StartKey: key, EndKey: keys.MakeSuccessor(key)}, false, false).AdvanceTo(nil)
 		}))
 	})
 	// An index span has led to the row, which did not match. The transaction inserts into that span, and the first lock makes the row match.
 	t.Run("gap", func(t *testing.T) {
 		fixture := newFixture(t, cluster)
-		outcome := commitBesideLaterLock(t, fixture, func(record *txn.ReadRecord, key []byte) {
-			record.Gaps, record.Validation = txn.GapsOfOwnInserts, txn.ValidateGapsOnly
+		outcome := commitBesideLaterLock(t, fixture, func(record *isolation.ReadRecord, key []byte) {
+			record.Gaps, record.Validation = isolation.GapsOfOwnInserts, isolation.ValidateGapsOnly
 			record.MayMatch = func(tuple []byte) bool { return bytes.Equal(tuple, encodeValue(2)) }
-			record.AddSpan(&pb.Span{StartKey: fixture.makeKey("a"), EndKey: fixture.makeKey("b")}, txn.ScanOptions{}).AdvanceTo(nil)
+			record.AddSpan(&pb.Span{StartKey: fixture.makeKey("a"), EndKey: fixture.makeKey("b")}, false, false).AdvanceTo(nil)
 			record.AddRowKeys(key)
 		})
 		require.ErrorContains(t, outcome.err, "has added a row where")
@@ -54,14 +54,14 @@ func requireEarlierSerialTimestamp(t *testing.T, outcome laterLockOutcome) {
 }
 
 // commitBesideLaterLock validates the read of a row that is locked. After the first request, that lock commits, and another one has the value that was read.
-func commitBesideLaterLock(t *testing.T, fixture *fixture, addRead func(record *txn.ReadRecord, key []byte)) laterLockOutcome {
+func commitBesideLaterLock(t *testing.T, fixture *fixture, addRead func(record *isolation.ReadRecord, key []byte)) laterLockOutcome {
 	require.NoError(t, fixture.beginWriting(1, "d").Commit(fixture.ctx, nil))
 	transport := &interceptedTransport{Transport: kvclient.NewNetworkTransport(fixture.meta)}
 	kv, readKey := kvclient.New(concurrency.System, transport), fixture.makeKey("d")
 	kv.Gate = clusterversion.NewGate(clusterversion.Current)
 	validated, err := startClient(t, fixture.meta, kv).BeginInteractive(fixture.ctx, func(uint64) error { return nil })
 	require.NoError(t, err)
-	record := new(txn.ReadRecord)
+	record := new(isolation.ReadRecord)
 	validated.AddReadRecord(record)
 	addRead(record, readKey)
 	_, _, err = validated.Get(fixture.ctx, readKey)

@@ -9,8 +9,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/cluster/clusterversion"
-	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/rpc/pb"
@@ -63,27 +61,4 @@ func testShareWithoutForcedCommit(t *testing.T, fixture *onePhaseFixture) {
 		_, _, err = fixture.beginTransaction().Get(fixture.ctx, fixture.makeKey("b"))
 		assert.NoError(t, err)
 	})
-}
-
-// Delete with clusterversion.Oldest.
-func testShareBesideLaggingGate(t *testing.T, fixture *fixture) {
-	ctx, childKey, parentKey := fixture.ctx, fixture.makeKey("b"), fixture.makeKey("d")
-	require.NoError(t, fixture.beginWriting(1, "d").Commit(ctx, nil))
-	kv := kvclient.Connect(fixture.meta)
-	kv.Gate = clusterversion.NewGate(clusterversion.ShareMarkers.MinVersion - 1)
-	remover, err := startClient(t, fixture.meta, kv).BeginInteractive(ctx, acceptTimestamp)
-	require.NoError(t, err)
-	record := new(txn.ReadRecord)
-	remover.AddReadRecord(record)
-	record.AddRowKeys(childKey)
-	require.False(t, fixture.hasKey(remover, childKey))
-
-	child := fixture.beginWriting(1, "b")
-	require.NoError(t, child.ShareRows(ctx, [][]byte{parentKey}))
-	require.NoError(t, child.Commit(ctx, nil))
-
-	remover.BeginStatement()
-	require.True(t, fixture.hasKey(remover, parentKey))
-	require.NoError(t, remover.Delete(parentKey))
-	require.ErrorAs(t, remover.Commit(ctx, nil), new(*txn.ConflictError))
 }

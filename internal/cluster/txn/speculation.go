@@ -4,7 +4,10 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"slices"
 
+	"rangefill/internal/cluster/txn/commit"
+	"rangefill/internal/cluster/txn/operation"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -21,9 +24,9 @@ type speculation struct {
 	conflictTimestamp uint64
 	// earlyTimestamp is requested together with the row lock, so that the commit need not wait for the oracle.
 	// A retry has none, because a commit group needs a timestamp from after its last member began.
-	earlyTimestamp timestampRequest
-	// earlyIdentity is requested instead by such a retry, so that approvals need not wait for the oracle. It is zero unless it follows the read's version.
-	earlyIdentity identity
+	earlyTimestamp commit.TimestampRequest
+	// earlyID is requested instead by such a retry, so that approvals need not wait for the oracle. It is zero unless it follows the read's version.
+	earlyID operation.TransactionID
 	// isQuery makes the read a current one. isConfirmed is set once that has succeeded.
 	isQuery, isConfirmed bool
 	// err is the first failure, after which the transaction can only fail.
@@ -37,7 +40,7 @@ type speculation struct {
 // The caller must reveal nothing that it has read, not even through an error, before Commit or Abort
 // has returned, and must report their result.
 func (client *Client) BeginSpeculative(ctx context.Context, checkSnapshot func(timestamp uint64) error) (*Transaction, error) {
-	bound := lowerBound(client.newestTimestamp.Load())
+	bound := client.environment.Oracle.GetNewestTimestamp()
 	if bound == 0 {
 		return client.Begin(ctx)
 	}
@@ -59,23 +62,23 @@ func (client *Client) BeginQuery(ctx context.Context, checkSnapshot func(timesta
 // that the schema lease was still valid, and becomes the snapshot if the key is being written.
 func (transaction *Transaction) readCurrent(ctx context.Context, state *speculation, key []byte) error {
 	client := transaction.client
-	if client.queues.hotRows.IsHot(key) {
+	if client.queues.GetHotRows().IsHot(key) {
 		return transaction.confirmSnapshotLocked(ctx)
 	}
 	waitForTimestamp := client.kv.RequestTimestamp(ctx)
 	response, err := client.kv.ReadCurrent(ctx, key)
 	if err != nil {
-		return convertError(err)
+		return operation.ConvertError(err)
 	}
-	issued, err := client.receiveIdentity(ctx, waitForTimestamp)
+	issued, err := client.environment.Oracle.ReceiveID(ctx, waitForTimestamp)
 	if err == nil {
-		err = state.checkSnapshot(max(issued.timestamp, response.ConflictTimestamp))
+		err = state.checkSnapshot(max(issued.GetTimestamp(), response.ConflictTimestamp))
 	}
 	switch {
 	case err != nil:
 		return err
 	case response.NeedsTimestamp || len(response.Locks) > 0:
-		transaction.setIdentity(issued)
+		transaction.setID(issued)
 		transaction.speculation = nil
 		return nil
 	default:
@@ -94,7 +97,7 @@ func (transaction *Transaction) confirmReads(ctx context.Context) error {
 
 func (state *speculation) recordRead(key []byte, response *pb.KVResponse, err error) error {
 	if err != nil {
-		state.err = convertError(err)
+		state.err = operation.ConvertError(err)
 	} else if len(response.Locks) == 0 {
 		state.key, state.pairs, state.conflictTimestamp = bytes.Clone(key), response.Pairs, response.ConflictTimestamp
 	}
@@ -159,20 +162,76 @@ func (transaction *Transaction) confirmSnapshotLocked(ctx context.Context) error
 }
 
 func (transaction *Transaction) compareWithSnapshot(ctx context.Context, state *speculation) error {
-	ctx, cancel := transaction.makeOperationContext(ctx)
+	ctx, cancel := transaction.scope.MakeContext(ctx)
 	defer cancel()
 	if err := transaction.takeSnapshot(ctx); err != nil {
 		return err
 	}
-	if err := state.checkSnapshot(transaction.identity.timestamp); err != nil || state.key == nil {
+	if err := state.checkSnapshot(transaction.GetStartTimestamp()); err != nil || state.key == nil {
 		return err
 	}
-	pairs, err := transaction.client.kv.Get(ctx, transaction.identity.timestamp, [][]byte{state.key})
+	pairs, err := transaction.client.kv.Get(ctx, transaction.GetStartTimestamp(), [][]byte{state.key})
 	if err != nil {
-		return convertError(err)
+		return operation.ConvertError(err)
 	}
 	if !hasEqualPairs(pairs, state.pairs) {
 		return &ConflictError{Reason: fmt.Sprintf("key %x changed after it was read", state.key)}
 	}
 	return nil
+}
+
+func hasEqualPairs(left, right []*pb.KeyValue) bool {
+	return slices.EqualFunc(left, right, (*pb.KeyValue).EqualVT)
+}
+
+// endSpeculation has the prewrite of batch verify a speculative read, or else takes a snapshot. It gives the transaction an id if plan
+// needs one. Otherwise the commit timestamp serves as both, and earlyTimestamp may be the request for it.
+func (transaction *Transaction) endSpeculation(ctx context.Context, batch *commit.Batch, plan commit.Plan) (earlyTimestamp commit.TimestampRequest, _ error) {
+	state := transaction.speculation
+	if state == nil || state.err != nil || plan.NeedsSnapshot() || state.key != nil && !batch.VerifyRead(state.key, state.conflictTimestamp) {
+		return earlyTimestamp, transaction.confirmSnapshot(ctx)
+	}
+	if transaction.speculation = nil; plan.NeedsID() || !state.earlyID.IsZero() {
+		return earlyTimestamp, transaction.takeID(ctx, state)
+	}
+	if state.isEarlyTimestampUsable(ctx) {
+		earlyTimestamp = state.earlyTimestamp
+	}
+	return earlyTimestamp, nil
+}
+
+// isEarlyTimestampUsable reports whether the timestamp that was requested with the read is above the version that was read.
+func (state *speculation) isEarlyTimestampUsable(ctx context.Context) bool {
+	if state.earlyTimestamp.Wait == nil {
+		return false
+	}
+	timestamp, err := state.earlyTimestamp.Wait(ctx)
+	return err == nil && timestamp >= state.conflictTimestamp
+}
+
+// takeID waits for the oracle only if no issued timestamp will do.
+func (transaction *Transaction) takeID(ctx context.Context, state *speculation) error {
+	client := transaction.client
+	if !state.earlyID.IsZero() {
+		transaction.setID(state.earlyID)
+		return nil
+	}
+	if state.isEarlyTimestampUsable(ctx) {
+		issued, err := client.environment.Oracle.ReceiveID(ctx, state.earlyTimestamp.Wait)
+		if err == nil {
+			transaction.setID(issued)
+		}
+		return err
+	}
+	if transaction.rowLocks.IsRetryable && !transaction.rowLocks.Plan.IsRetry() {
+		if spare, isFound := client.committer.TakeSpareID(state.conflictTimestamp); isFound {
+			transaction.setID(spare)
+			transaction.isIDSpare = true
+			return nil
+		}
+	}
+	if err := transaction.takeSnapshot(ctx); err != nil {
+		return err
+	}
+	return state.checkSnapshot(transaction.GetStartTimestamp())
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 
+	"rangefill/internal/cluster/txn/operation"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -37,9 +38,9 @@ func (view View) Get(ctx context.Context, key []byte) (value []byte, isFound boo
 	if err := view.fixSnapshot(ctx); err != nil {
 		return nil, false, err
 	}
-	if buffered, isPresent := view.transaction.findWrite(key); isPresent {
+	if buffered, isPresent := view.transaction.findChange(key); isPresent {
 		view.recordPassedRow(key)
-		return buffered.value, buffered.operation == pb.Operation_OPERATION_PUT, nil
+		return buffered.Value, buffered.Operation == pb.Operation_OPERATION_PUT, nil
 	}
 	pairs, err := view.readKeys(ctx, [][]byte{key})
 	if err != nil || len(pairs) == 0 {
@@ -58,10 +59,10 @@ func (view View) BatchGet(ctx context.Context, requestedKeys [][]byte) ([][]byte
 	var remoteIndexes []int
 	var remoteKeys [][]byte
 	for index, key := range requestedKeys {
-		if buffered, isPresent := view.transaction.findWrite(key); !isPresent {
+		if buffered, isPresent := view.transaction.findChange(key); !isPresent {
 			remoteIndexes, remoteKeys = append(remoteIndexes, index), append(remoteKeys, key)
-		} else if view.recordPassedRow(key); buffered.operation == pb.Operation_OPERATION_PUT {
-			values[index] = makeNonNil(buffered.value)
+		} else if view.recordPassedRow(key); buffered.Operation == pb.Operation_OPERATION_PUT {
+			values[index] = makeNonNil(buffered.Value)
 		}
 	}
 	slices.SortFunc(remoteKeys, bytes.Compare)
@@ -70,15 +71,11 @@ func (view View) BatchGet(ctx context.Context, requestedKeys [][]byte) ([][]byte
 		return nil, err
 	}
 	for _, index := range remoteIndexes {
-		if position, isFound := findPair(pairs, requestedKeys[index]); isFound {
+		if position, isFound := pb.FindPair(pairs, requestedKeys[index]); isFound {
 			values[index] = makeNonNil(pairs[position].Value)
 		}
 	}
 	return values, nil
-}
-
-func findPair(sortedPairs []*pb.KeyValue, key []byte) (index int, isFound bool) {
-	return slices.BinarySearchFunc(sortedPairs, key, func(pair *pb.KeyValue, key []byte) int { return bytes.Compare(pair.Key, key) })
 }
 
 func makeNonNil(value []byte) []byte {
@@ -104,7 +101,7 @@ func (view View) readKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb.KeyVa
 	if pairs, isRead := transaction.findSpeculativeRead(sortedKeys); isRead {
 		return pairs, nil
 	}
-	ctx, cancel := transaction.makeOperationContext(ctx)
+	ctx, cancel := transaction.scope.MakeContext(ctx)
 	defer cancel()
 	if pairs, isRead, err := transaction.readSpeculatively(ctx, sortedKeys); isRead || err != nil {
 		return pairs, err
@@ -134,10 +131,28 @@ func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb
 	}
 	pairs, err := transaction.client.kv.GetInPast(ctx, timestamp, view.forcedListTimestamp, sortedKeys)
 	if err != nil {
-		return nil, convertError(err)
+		return nil, operation.ConvertError(err)
 	}
-	if transaction.recordKeyReads(sortedKeys, pairs); !view.isSnapshot {
+	if transaction.readSet.RecordKeys(sortedKeys, pairs); !view.isSnapshot {
 		transaction.cacheLockedRows(timestamp, sortedKeys, pairs)
 	}
 	return pairs, nil
+}
+
+// findLockedRow returns the row as it was read, if the transaction has since then buffered a lock of it.
+func (transaction *Transaction) findLockedRow(key []byte) (pairs []*pb.KeyValue, isCached bool) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	pairs, readTimestamp := transaction.rowLocks.GetCachedRow(key)
+	if readTimestamp == 0 {
+		return nil, false
+	}
+	buffered, isPresent := transaction.buffered.Get(key)
+	return pairs, isPresent && buffered.ReadTimestamp <= readTimestamp
+}
+
+func (transaction *Transaction) cacheLockedRows(timestamp uint64, sortedKeys [][]byte, pairs []*pb.KeyValue) {
+	transaction.mutex.Lock()
+	defer transaction.mutex.Unlock()
+	transaction.rowLocks.CacheRows(timestamp, sortedKeys, pairs)
 }

@@ -44,3 +44,8 @@ func GetField(fields [][]byte, fieldIndex int) []byte {
 	}
 	return nil
 }
+
+// IsEqualField tells NULL, which is nil, from an empty field.
+func IsEqualField(left, right []byte) bool {
+	return bytes.Equal(left, right) && (left == nil) == (right == nil)
+}

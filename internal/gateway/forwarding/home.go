@@ -13,7 +13,7 @@ import (
 // approvalTimeout applies to a sender that answers probes, or is not yet in the list of gateways.
 const approvalTimeout = 2 * time.Second
 
-// Proposer sends, and keeps, the response that holds if its Commit succeeds. It is otherwise a txn.Approver.
+// Proposer sends, and keeps, the response that holds if its Commit succeeds. It is otherwise a commit.Approver.
 type Proposer = func(response *pb.ForwardResponse) (waitForApproval func(context.Context) error)
 
 // Backend runs a statement on the home gateway of its row, and interrupts it when ctx ends.

@@ -6,10 +6,10 @@ import (
 	"math"
 	"slices"
 
+	"rangefill/internal/cluster/txn/locks"
+
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
-
-	"rangefill/internal/cluster/txn"
 )
 
 const (
@@ -62,7 +62,7 @@ func listStateVariables() []sql.SystemVariable {
 		Type: types.NewSystemDoubleType(timestampVariable, 0, math.MaxFloat64), Default: float64(0),
 	}, &sql.MysqlSystemVariable{
 		Name: lockTimeoutVariable, Scope: sql.GetMysqlScope(sql.SystemVariableScope_Both), Dynamic: true,
-		Type: types.NewSystemIntType(lockTimeoutVariable, 1, 1<<30, false), Default: int64(txn.DefaultLockTimeout.Seconds()),
+		Type: types.NewSystemIntType(lockTimeoutVariable, 1, 1<<30, false), Default: int64(locks.DefaultTimeout.Seconds()),
 	}, &sql.MysqlSystemVariable{
 		Name: "innodb_read_only", Scope: globalScope, Type: types.NewSystemBoolType("innodb_read_only"), Default: int8(0),
 	}}

@@ -15,6 +15,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql/types"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/commit"
 	"rangefill/internal/gateway/forwarding"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
@@ -84,7 +85,7 @@ func (executor *Executor) tryForwarded(ctx context.Context, request *pb.ForwardR
 }
 
 // makeApprover returns nil unless another gateway must approve the commit of the attempt that has returned result.
-func (session *Session) makeApprover(result types.OkResult) txn.Approver {
+func (session *Session) makeApprover(result types.OkResult) commit.Approver {
 	proposeResponse := session.forwarding.proposeResponse
 	if proposeResponse == nil {
 		return nil

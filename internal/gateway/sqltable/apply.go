@@ -229,15 +229,11 @@ func (editor *editor) writeEntries(ctx *sql.Context, checks []uniqueCheck, key *
 
 func hasEqualFields[Index int | uint32](left, right [][]byte, columnIndexes []Index) bool {
 	for _, index := range columnIndexes {
-		if !isEqualField(left[index], right[index]) {
+		if !keys.IsEqualField(left[index], right[index]) {
 			return false
 		}
 	}
 	return true
-}
-
-func isEqualField(left, right []byte) bool {
-	return bytes.Equal(left, right) && (left == nil) == (right == nil)
 }
 
 func (editor *editor) checkUnique(ctx context.Context, check uniqueCheck) error {

@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/gateway/blockscan"
@@ -65,7 +66,7 @@ func (reader *Reader) GetBlockScanStart() int64 {
 	start := reader.table.getBlockScanStart(reader.path)
 	if reader.recordsSnapshotRows && start > 1 {
 		// Up to this number, a later write conflicts only on the rows that the transaction has read.
-		return max(start, txn.MaxSnapshotRowCount+1)
+		return max(start, isolation.MaxSnapshotRowCount+1)
 	}
 	return start
 }
@@ -77,7 +78,7 @@ func (reader *Reader) ContinueOnBlocks(ctx *sql.Context) (source blockscan.Sourc
 		return source, false, nil
 	}
 	if reader.recordsSnapshotRows {
-		statement.transaction.started.RecordSnapshotScan(schema.Descriptor.KeyspaceId)
+		statement.transaction.started.GetSnapshotRows().RecordScan(schema.Descriptor.KeyspaceId)
 	}
 	blocks, err := reader.view.NewBlockReader(ctx)
 	return blockscan.Source{
@@ -131,7 +132,7 @@ func (table *Table) getBlockRowCost(key *accesspath.Key, columnIndexes []int) fl
 func (table *Table) estimateCompleteCost(query *accesspath.Query, path *accesspath.Path, rowCount, matchCount float64) float64 {
 	cost, blockRowCount := path.EstimateCost(query, rowCount), rowCount-float64(max(table.getBlockScanStart(path), minBlockScanRowCount))
 	if transaction := table.session.GetStatement().transaction; !transaction.isAutocommit {
-		blockRowCount -= txn.MaxSnapshotRowCount
+		blockRowCount -= isolation.MaxSnapshotRowCount
 	}
 	if blockRowCount <= 0 || !path.FollowsSpanOrder() || !table.canReadBlocks(path.Key) {
 		return cost

@@ -5,6 +5,7 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/scalar"
@@ -14,7 +15,7 @@ import (
 // listChangedColumns returns nil if after is nil.
 func listChangedColumns(before, after [][]byte) (columnIndexes []int) {
 	for columnIndex, field := range after {
-		if !isEqualField(before[columnIndex], field) {
+		if !keys.IsEqualField(before[columnIndex], field) {
 			columnIndexes = append(columnIndexes, columnIndex)
 		}
 	}

@@ -8,7 +8,7 @@ import (
 	"slices"
 	"sync"
 
-	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
@@ -19,14 +19,14 @@ type constraintReads struct {
 	mutex sync.Mutex
 	// The writers of rowKeys, and those of the absent rows or unique guards in absentKeys, could lift a violation.
 	rowKeys, absentKeys [][]byte
-	records             map[constraintSource]*txn.ReadRecord
+	records             map[constraintSource]*isolation.ReadRecord
 }
 
 // constraintSource identifies the reads of one table by one kind of check. lookup is nil for the unique keys.
 type constraintSource struct {
 	table      *rowcodec.Table
 	lookup     *rowcodec.Lookup
-	validation txn.Validation
+	validation isolation.Validation
 }
 
 func (transaction *Transaction) sharesViolations() bool {
@@ -34,7 +34,7 @@ func (transaction *Transaction) sharesViolations() bool {
 }
 
 // getConstraintRecord requires checks.mutex. It returns nil under SERIALIZABLE, which records all reads, and if sharesViolations.
-func (statement *Statement) getConstraintRecord(source constraintSource, listFields func() []int) *txn.ReadRecord {
+func (statement *Statement) getConstraintRecord(source constraintSource, listFields func() []int) *isolation.ReadRecord {
 	transaction := statement.transaction
 	if transaction.Isolation == Serializable {
 		if !transaction.isAutocommit {
@@ -47,7 +47,7 @@ func (statement *Statement) getConstraintRecord(source constraintSource, listFie
 	}
 	record := statement.checks.records[source]
 	if record == nil {
-		record = &txn.ReadRecord{Validation: source.validation, TableKeyspaceID: source.table.Descriptor.KeyspaceId, FieldIndexes: listFields()}
+		record = &isolation.ReadRecord{Validation: source.validation, TableKeyspaceID: source.table.Descriptor.KeyspaceId, FieldIndexes: listFields()}
 		if source.lookup != nil {
 			record.MinTimestamp = max(source.lookup.Index.GetPublicTimestamp(), source.lookup.Index.GetVerifiedTimestamp())
 		}
@@ -91,14 +91,14 @@ func (editor *editor) recordPassedKeys(ctx context.Context, fields [][]byte, isG
 	return err
 }
 
-func (statement *Statement) getLookupRecord(lookup *rowcodec.Lookup, validation txn.Validation) *txn.ReadRecord {
+func (statement *Statement) getLookupRecord(lookup *rowcodec.Lookup, validation isolation.Validation) *isolation.ReadRecord {
 	listFields := func() []int { return rowcodec.ListFieldIndexes(lookup.Table, lookup.ColumnIndexes) }
 	return statement.getConstraintRecord(constraintSource{lookup.Table, lookup, validation}, listFields)
 }
 
-func addLookupSpans(record *txn.ReadRecord, spans []*pb.Span) {
+func addLookupSpans(record *isolation.ReadRecord, spans []*pb.Span) {
 	for _, span := range spans {
-		record.AddSpan(span, txn.ScanOptions{IsKeysOnly: true}).AdvanceTo(nil)
+		record.AddSpan(span, false, true).AdvanceTo(nil)
 	}
 }
 
@@ -110,7 +110,7 @@ func (statement *Statement) recordMissingParent(lookup *rowcodec.Lookup, prefix 
 	for _, span := range spans {
 		statement.checks.absentKeys = append(statement.checks.absentKeys, span.StartKey)
 	}
-	addLookupSpans(statement.getLookupRecord(lookup, txn.ValidateAtSerialTimestamp), spans)
+	addLookupSpans(statement.getLookupRecord(lookup, isolation.ValidateAtSerialTimestamp), spans)
 }
 
 // recordRestrictingChild follows the discovery of a row that prevents the removal of its parent's values.
@@ -118,7 +118,7 @@ func (statement *Statement) recordRestrictingChild(lookup *rowcodec.Lookup, rowK
 	statement.checks.mutex.Lock()
 	defer statement.checks.mutex.Unlock()
 	statement.checks.rowKeys = append(statement.checks.rowKeys, rowKey)
-	statement.getLookupRecord(lookup, txn.ValidateAtSerialTimestamp).AddRowKeys(rowKey)
+	statement.getLookupRecord(lookup, isolation.ValidateAtSerialTimestamp).AddRowKeys(rowKey)
 }
 
 // recordChildSearch follows a search for all rows with the values of prefix. The parent's lock excludes new
@@ -126,8 +126,8 @@ func (statement *Statement) recordRestrictingChild(lookup *rowcodec.Lookup, rowK
 func (statement *Statement) recordChildSearch(lookup *rowcodec.Lookup, prefix string) {
 	statement.checks.mutex.Lock()
 	defer statement.checks.mutex.Unlock()
-	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation == RepeatableRead && transaction.started.HasReadRecords() {
-		addLookupSpans(statement.getLookupRecord(lookup, txn.ValidateIfEarlier), lookup.ListSpans(prefix))
+	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation == RepeatableRead && !transaction.started.GetReadRecords().IsEmpty() {
+		addLookupSpans(statement.getLookupRecord(lookup, isolation.ValidateIfEarlier), lookup.ListSpans(prefix))
 	}
 }
 

@@ -18,7 +18,7 @@ type droppedKeys struct {
 // findDroppedKeys reads the catalog only for a transaction that is older than the last drop, and that may be backdated.
 func (transaction *Transaction) findDroppedKeys(ctx context.Context, schema *Schema) (droppedKeys, error) {
 	table, minTimestamp := schema.Descriptor, transaction.started.GetMinTimestamp()
-	if transaction.isAutocommit || table.IndexDropTimestamp <= minTimestamp || !transaction.started.HasReadRecords() {
+	if transaction.isAutocommit || table.IndexDropTimestamp <= minTimestamp || transaction.started.GetReadRecords().IsEmpty() {
 		return droppedKeys{completeTimestamp: table.IndexDropTimestamp}, nil
 	}
 	if dropped, isCached := transaction.droppedKeys[schema]; isCached {
@@ -61,7 +61,7 @@ func (editor *editor) recordDroppedEntries(ctx context.Context) error {
 					continue
 				}
 				if entry, err := encoder.AppendEntry(nil, change.rowKey, fields); err == nil {
-					transaction.started.RecordOmittedEntry(entry)
+					transaction.started.GetReadRecords().RecordOmittedEntry(entry)
 				} else {
 					// Any reader of the index may have missed this row.
 					dropped.completeTimestamp = editor.schema.Descriptor.IndexDropTimestamp

@@ -9,6 +9,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/catalog"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
@@ -34,7 +35,7 @@ func (operation *rowOperation) selectChangedValues(lookup *rowcodec.Lookup, fiel
 
 func (operation *rowOperation) changesPrimaryKey() bool {
 	return operation.before != nil && operation.after != nil && slices.ContainsFunc(operation.editor.schema.Descriptor.PrimaryKey, func(part *pb.KeyPart) bool {
-		return !isEqualField(operation.before[part.ColumnIndex], operation.after[part.ColumnIndex])
+		return !keys.IsEqualField(operation.before[part.ColumnIndex], operation.after[part.ColumnIndex])
 	})
 }
 
@@ -43,7 +44,7 @@ func (operation *rowOperation) mayRemoveReferencedValue() bool {
 	schema := operation.editor.schema
 	return schema.mayBeReferenced && operation.before != nil && (operation.after == nil || slices.ContainsFunc(schema.publicKeys, func(key *accesspath.Key) bool {
 		return key.Descriptor.IsUnique && slices.ContainsFunc(key.GetDeclaredParts(), func(part *rowcodec.KeyPart) bool {
-			return part.IsWholeColumn() && !isEqualField(operation.before[part.Descriptor.ColumnIndex], operation.after[part.Descriptor.ColumnIndex])
+			return part.IsWholeColumn() && !keys.IsEqualField(operation.before[part.Descriptor.ColumnIndex], operation.after[part.Descriptor.ColumnIndex])
 		})
 	}))
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 	"github.com/dolthub/go-mysql-server/sql/types"
 
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -114,7 +115,7 @@ func (inserter *Inserter) InsertRow(ctx *sql.Context, row sql.Row, options *Inse
 func (schema *Schema) countsReplacedRow(before, after [][]byte) bool {
 	uniqueKeys := slices.DeleteFunc(slices.Clone(schema.GetDeclaredKeys()), func(key *accesspath.Key) bool { return !key.Descriptor.IsUnique })
 	columnCount := len(after) - selectValue(schema.hasRowID, 1, 0)
-	return len(uniqueKeys) > 1 || schema.mayBeReferenced || !slices.EqualFunc(before[:columnCount], after[:columnCount], isEqualField)
+	return len(uniqueKeys) > 1 || schema.mayBeReferenced || !slices.EqualFunc(before[:columnCount], after[:columnCount], keys.IsEqualField)
 }
 
 // generateValues sets the row id and the AUTO_INCREMENT column, and reports whether it generated the latter.

@@ -103,7 +103,7 @@ func (transaction *Transaction) followSwitch(previous, current *Schema) error {
 	if reads, hasReads := transaction.snapshotReads[table.TableId]; hasReads && previous != nil && previous.Descriptor.SwitchTimestamp != table.SwitchTimestamp {
 		reads.columnIndexes, reads.searchedColumnIndexes = slices.Clone(current.columnIndexes), nil
 		if transaction.snapshotReads[table.TableId] = reads; previous.Descriptor.KeyspaceId != table.KeyspaceId {
-			transaction.started.RecordSnapshotKeyspace(table.KeyspaceId)
+			transaction.started.GetSnapshotRows().RecordRewrite(table.KeyspaceId)
 		}
 	}
 	// A dump would combine one definition with the rows of another.

@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/keycodec"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
@@ -45,7 +46,7 @@ type Reader struct {
 	table     *Table
 	view      txn.View
 	// record is nil unless the commit validates the reads.
-	record      *txn.ReadRecord
+	record      *isolation.ReadRecord
 	path        *accesspath.Path
 	options     ReadOptions
 	isLocking   bool
@@ -62,7 +63,7 @@ type Reader struct {
 	scanBatchSize int
 	// lastSpan and lastRead are those of the last started scan.
 	lastSpan *pb.Span
-	lastRead *txn.SpanRead
+	lastRead *isolation.SpanRead
 
 	// rowKeys are the rest of the current batch of row lookups. tuples belong to the first of them.
 	rowKeys, tuples [][]byte
@@ -130,9 +131,7 @@ func newReader(ctx context.Context, statement *Statement, table *Table, path *Ch
 		}
 	}
 	if table.isLocking || statement.sharesReadRows(table) {
-		if err := reader.startLockingRead(ctx); err != nil {
-			return nil, err
-		}
+		reader.startLockingRead()
 	}
 	if transaction := statement.transaction; !transaction.isAutocommit && transaction.Isolation == RepeatableRead && reader.view == transaction.started.GetSnapshot() {
 		if err := reader.startSnapshotRead(ctx); err != nil {
@@ -247,7 +246,7 @@ type spanScan struct {
 	iterator   *txn.Iterator
 	prefetched []keyValue
 	span       *pb.Span
-	read       *txn.SpanRead
+	read       *isolation.SpanRead
 	key, value []byte
 	isReturned bool
 }
@@ -282,7 +281,7 @@ func (reader *Reader) startScans(ctx context.Context) error {
 			pairs = slices.Clone(pairs)
 			slices.Reverse(pairs)
 		}
-		scan := &spanScan{prefetched: pairs, span: span, read: reader.record.AddSpan(span, options)}
+		scan := &spanScan{prefetched: pairs, span: span, read: reader.record.AddSpan(span, options.IsReverse, options.IsKeysOnly)}
 		if reader.lastSpan != nil && reader.path.HaveSameValues(reader.lastSpan, span) {
 			scan.read.JoinGap(reader.lastRead)
 		}

@@ -9,8 +9,8 @@ import (
 
 	"github.com/dolthub/go-mysql-server/sql"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/isolation"
 )
 
 // ErrStatementOutdated means that a statement of an open transaction has waited for another writer of its
@@ -150,7 +150,7 @@ func (statement *Statement) sharesReadRows(table *Table) bool {
 }
 
 // startLockingRead is called for a new reader with FOR UPDATE or FOR SHARE.
-func (reader *Reader) startLockingRead(ctx context.Context) error {
+func (reader *Reader) startLockingRead() {
 	statement, table := reader.statement, reader.table
 	reader.lockOptions = selectValue(table.isLocking, table.lockOptions, txn.LockOptions{IsShared: true})
 	// The retry of an autocommit query has waited once, and its locks would be released at once.
@@ -158,10 +158,6 @@ func (reader *Reader) startLockingRead(ctx context.Context) error {
 	if reader.options.Condition != nil && (table.skipsLockedRows || statement.transaction.Isolation == ReadCommitted) {
 		reader.mayMatch = reader.options.Condition.CopyFilter()
 	}
-	if !table.lockOptions.IsNonblocking {
-		return nil
-	}
-	return statement.recordError(statement.transaction.cluster.RequireFeature(ctx, clusterversion.LockTable))
 }
 
 // tryLockRow implements SKIP LOCKED. It spends no request on a row that the statement's conditions reject.
@@ -179,7 +175,7 @@ func (reader *Reader) tryLockRow(ctx context.Context, rowKey []byte, values sql.
 	}
 	if err == nil && reader.record != nil {
 		// Otherwise a worker that also adds jobs would fail beside any producer.
-		reader.record.Gaps = txn.GapsIgnored
+		reader.record.Gaps = isolation.GapsIgnored
 	}
 	return err == nil, reader.statement.recordError(err)
 }

@@ -9,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/gateway/accesspath"
 	"rangefill/internal/rpc/pb"
 )
@@ -61,7 +62,7 @@ func (editor *editor) checkSequence(ctx context.Context) (greatestAssigned uint6
 	}
 	var generatedSpans []*pb.Span
 	for _, change := range editor.changes {
-		if change.after == nil || change.before != nil && isEqualField(change.before[schema.generatedColumn], change.after[schema.generatedColumn]) {
+		if change.after == nil || change.before != nil && keys.IsEqualField(change.before[schema.generatedColumn], change.after[schema.generatedColumn]) {
 			continue
 		}
 		value, err := schema.Codec.Columns[schema.generatedColumn].DecodeField(change.after[schema.generatedColumn])

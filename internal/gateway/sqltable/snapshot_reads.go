@@ -164,13 +164,14 @@ func (statement *Statement) recordOverwrite(schema *Schema, rowKey []byte, colum
 		return slices.Contains(columnIndexes, index) || schema.Codec.Columns[index].Descriptor.IsGenerated()
 	}
 	if isTableRead && len(columnIndexes) > 0 && (slices.ContainsFunc(reads.columnIndexes, isAffected) || slices.ContainsFunc(reads.searchedColumnIndexes, isAffected)) {
-		statement.transaction.started.RecordOverwrite(rowKey)
+		statement.transaction.started.GetSnapshotRows().RecordOverwrite(rowKey)
 	}
 }
 
 // recordRemoval precedes the deletion of the row of change, or a change of its key.
 func (editor *editor) recordRemoval(change *rowChange) {
-	if change.isVacated = true; editor.statement.transaction.Isolation == RepeatableRead {
-		editor.statement.transaction.started.RecordRemoval(change.rowKey)
+	transaction := editor.statement.transaction
+	if change.isVacated = true; transaction.Isolation == RepeatableRead && !transaction.isAutocommit {
+		transaction.started.GetSnapshotRows().RecordRemoval(change.rowKey)
 	}
 }

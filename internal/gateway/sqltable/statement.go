@@ -186,7 +186,7 @@ func (statement *Statement) Apply(ctx *sql.Context) (err error) {
 	}
 	for _, rows := range statement.rereadRows {
 		for _, rowKey := range rows.rowKeys {
-			started.RecordLockedRow(rowKey, !rows.hasScan)
+			started.GetSnapshotRows().RecordLockedRow(rowKey, !rows.hasScan)
 		}
 	}
 	before := started.CreateSavepoint()

@@ -17,6 +17,8 @@ import (
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/commit"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/sqlengine/sqlerror"
@@ -66,7 +68,7 @@ type Transaction struct {
 	// CheckCommit, if set, runs on any goroutine once the commit timestamp is issued. Its error aborts the commit.
 	CheckCommit func() error
 	// Approver, if set, must approve the commit.
-	Approver txn.Approver
+	Approver commit.Approver
 
 	cluster      *Cluster
 	isAutocommit bool
@@ -110,7 +112,7 @@ type Transaction struct {
 
 type savepoint struct {
 	name               string
-	writes             txn.Savepoint
+	writes             buffer.Savepoint
 	releasableKeyCount int
 	hasUsedTable       bool
 }
@@ -294,7 +296,7 @@ func (transaction *Transaction) GetSizeBytes() int64 {
 	if transaction.started == nil {
 		return 0
 	}
-	retainedBytes := transaction.started.GetRetainedBytes(func(yield func(txn.Savepoint) bool) {
+	retainedBytes := transaction.started.GetRetainedBytes(func(yield func(buffer.Savepoint) bool) {
 		for _, saved := range slices.Backward(transaction.savepoints) {
 			if !yield(saved.writes) {
 				return

@@ -10,6 +10,7 @@ import (
 	"github.com/dolthub/vitess/go/mysql"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlerror"
 )
@@ -130,7 +131,7 @@ func (schema *Schema) assignFields(ctx *sql.Context, before [][]byte, values sql
 				return nil, false, err
 			}
 		}
-		isChanged = isChanged || !isEqualField(before[index], after[index])
+		isChanged = isChanged || !keys.IsEqualField(before[index], after[index])
 	}
 	for index, column := range schema.Codec.Columns {
 		if !isChanged || column.Descriptor.OnUpdateExpression == "" || slices.Contains(assignedColumns, index) {

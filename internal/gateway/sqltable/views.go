@@ -10,6 +10,8 @@ import (
 	"github.com/dolthub/go-mysql-server/sql"
 
 	"rangefill/internal/cluster/txn"
+	"rangefill/internal/cluster/txn/buffer"
+	"rangefill/internal/cluster/txn/isolation"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/gateway/accesspath"
@@ -56,7 +58,7 @@ func (statement *Statement) getKeyView(ctx context.Context, table *Table, key *a
 // completeRead is a statement's read of all rows of one table that satisfy a condition.
 type completeRead struct {
 	schema *Schema
-	record *txn.ReadRecord
+	record *isolation.ReadRecord
 	// describeCondition is a result of Condition.CopyDescription.
 	describeCondition func() string
 }
@@ -101,7 +103,7 @@ func (statement *Statement) makeScanOptions(ctx context.Context, schema *Schema,
 	if key.Encoder == nil || !statement.transaction.HasWrites() {
 		return options
 	}
-	options.Index = &txn.Index{
+	options.Index = &buffer.Index{
 		TableKeyspaceID: schema.Descriptor.KeyspaceId, AppendRowKey: key.Encoder.AppendRowKey,
 		MakeEntry: func(rowKey, tuple []byte) ([]byte, error) {
 			fields, err := schema.Codec.SplitTuple(nil, rowKey, tuple)
@@ -115,7 +117,7 @@ func (statement *Statement) makeScanOptions(ctx context.Context, schema *Schema,
 }
 
 // getReadRecord returns nil unless the commit validates what a reader with options reads of path.
-func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, options ReadOptions) *txn.ReadRecord {
+func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, options ReadOptions) *isolation.ReadRecord {
 	transaction := statement.transaction
 	if transaction.Isolation != RepeatableRead || table.IsPast() || statement.readsSnapshot(table.isLocking) {
 		return nil
@@ -131,24 +133,22 @@ func (statement *Statement) getReadRecord(table *Table, path *accesspath.Path, o
 			return existing.ReadRecord
 		}
 	}
-	record := &txn.ReadRecord{
-		Gaps: txn.GapsOfOwnInserts, TableKeyspaceID: table.schema.Descriptor.KeyspaceId, IsOfReusedView: statement.reusedView != txn.View{},
+	record := &isolation.ReadRecord{
+		Gaps: isolation.GapsOfOwnInserts, TableKeyspaceID: table.schema.Descriptor.KeyspaceId, IsOfReusedView: statement.reusedView != txn.View{},
 		MinTimestamp: minTimestamp, FieldIndexes: rowcodec.ListFieldIndexes(table.schema.Codec, options.ColumnIndexes),
 	}
 	switch {
 	case table.skipsLockedRows:
-		record.Validation = txn.ValidateGapsOnly
+		record.Validation = isolation.ValidateGapsOnly
 	case transaction.isAutocommit && (options.IsWriteTarget || path.IsUniqueLookup || path.IsRowKeyList):
-		record.Gaps = txn.GapsIgnored
-	case table.isLocking && !transaction.cluster.Transactions.HasPrefixMarkers():
-		record.Gaps = txn.GapsOfEmptyResult
+		record.Gaps = isolation.GapsIgnored
 	}
 	if options.Condition != nil && !path.IsRowKeyList {
 		record.MayMatch = transaction.makeTupleTest(table.schema, options.ColumnIndexes, options.Condition.CopyCondition())
 	}
 	// The target of a join has gaps only if a condition of its own limits them.
 	if options.IgnoresGaps && !table.isLocking && (!options.IsWriteTarget || !path.IsRestricted() && record.MayMatch == nil) {
-		record.Gaps = txn.GapsIgnored
+		record.Gaps = isolation.GapsIgnored
 	}
 	statement.readRecords = append(statement.readRecords, readRecord{record, options.Condition, selectValue(options.IsWriteTarget, table.schema, nil)})
 	transaction.started.AddReadRecord(record)
@@ -170,7 +170,7 @@ func (reader *Reader) recordUniqueEntry(scan *spanScan) {
 }
 
 type readRecord struct {
-	*txn.ReadRecord
+	*isolation.ReadRecord
 	condition Condition
 	// target is nil unless the statement changes the rows that match.
 	target *Schema
@@ -180,12 +180,12 @@ type readRecord struct {
 func (statement *Statement) ignoreTargetGaps(target *Schema) {
 	for _, record := range statement.readRecords {
 		if record.target == target {
-			record.Gaps = txn.GapsIgnored
+			record.Gaps = isolation.GapsIgnored
 		}
 	}
 }
 
-// makeTupleTest returns txn.ReadRecord.MayMatch for a test, which may be nil, of the columns columnIndexes.
+// makeTupleTest returns isolation.ReadRecord.MayMatch for a test, which may be nil, of the columns columnIndexes.
 func (transaction *Transaction) makeTupleTest(schema *Schema, columnIndexes []int, mayMatch func(sql.Row) bool) func(tuple []byte) bool {
 	if mayMatch == nil {
 		return nil
