@@ -26,7 +26,7 @@ func newGatewayCommand() *cobra.Command {
 		page := dashboard.New(client, &http.Client{Transport: &http.Transport{TLSClientConfig: environment.Credentials.MakeTLSConfig()}})
 		page.RegisterHandlers(environment.Mux)
 		page.RegisterStatementHandlers(environment.Mux, statementstats.NewCollector(environment.Meta.KV, environment.Credentials))
-		go page.Run(ctx)
+		go page.Run(ctx, environment.HTTPAddress)
 		return gateway.Run(ctx, environment, options)
 	})
 	command.Flags().BoolVar(&options.RequiresTLS, "require-tls", false, "refuse SQL connections without TLS")

@@ -1,5 +1,5 @@
 # Example alert rules. docs/operations.md says what to do about each.
-# Every gateway reports the same rangefill_cluster_* values.
+# The first three live gateways by name report the rangefill_cluster_* values, so scrape all gateways.
 groups:
   - name: rangefill
     rules:

@@ -1,6 +1,7 @@
 package rpc
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,8 +21,11 @@ import (
 )
 
 const (
-	redirectPrefix     = "not the meta leader; leader="
-	maxFailoverBackoff = 100 * time.Millisecond
+	redirectPrefix = "not the meta leader; leader="
+	// Every node of a cluster retries several calls during an outage. After its first second, their backoff grows
+	// to a tenth of its duration, so that the retries do not prolong it.
+	initialBackoffLimit, finalBackoffLimit = 100 * time.Millisecond, 500 * time.Millisecond
+	outageBackoffDivisor                   = 10
 	// maxTimeoutFactor limits the growth of the attempt timeout, which lets a slow server finish.
 	maxTimeoutFactor = 8
 )
@@ -52,6 +56,8 @@ type Failover struct {
 	currentIndex int
 	// failureCount is the number of members that were left since the last answered call.
 	failureCount atomic.Int64
+	// outageStartUptime is the time.Duration of the first failure since then, or 0.
+	outageStartUptime atomic.Int64
 }
 
 // NewFailover returns a Failover that starts at the first of addresses, which must not be empty.
@@ -157,7 +163,7 @@ func (failover *Failover) Call(ctx context.Context, attemptTimeout time.Duration
 // CallWithGracePeriod is Call for a request whose outcome a short pause must not make unknown. An attempt
 // is cancelled only if its member is still avoided gracePeriod after a suspicion.
 func (failover *Failover) CallWithGracePeriod(ctx context.Context, attemptTimeout, gracePeriod time.Duration, attempt func(context.Context, *grpc.ClientConn) error) error {
-	backoff := concurrency.Backoff{Limit: maxFailoverBackoff}
+	var backoff concurrency.Backoff
 	var lastError error
 	var timedOutAddress string
 	for timeoutCount := 0; ctx.Err() == nil; {
@@ -182,6 +188,7 @@ func (failover *Failover) CallWithGracePeriod(ctx context.Context, attemptTimeou
 		cancel()
 		if !IsTransient(err) {
 			failover.failureCount.Store(0)
+			failover.outageStartUptime.Store(0)
 			return err
 		}
 		if ctx.Err() == nil || lastError == nil {
@@ -192,6 +199,10 @@ func (failover *Failover) CallWithGracePeriod(ctx context.Context, attemptTimeou
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			failover.ReportFailure(address, err)
 		}
+		uptime := concurrency.System.GetUptime()
+		failover.outageStartUptime.CompareAndSwap(0, int64(uptime))
+		outageDuration := uptime - cmp.Or(time.Duration(failover.outageStartUptime.Load()), uptime)
+		backoff.Limit = min(max(outageDuration/outageBackoffDivisor, initialBackoffLimit), finalBackoffLimit)
 		_ = backoff.Wait(ctx, concurrency.System)
 	}
 	if lastError == nil {

@@ -69,11 +69,15 @@ func runClientHandshake(ctx context.Context, credentials *Credentials, connectio
 // AcceptTLS runs the server's handshake with the ALPN protocols. It closes connection on failure.
 // The version of a client that offers no protocol is left to the caller, since etcd's peers state none.
 func AcceptTLS(credentials *Credentials, connection net.Conn, protocols ...string) (*SecureConn, error) {
+	return acceptTLS(credentials, connection, protocols, tls.Server)
+}
+
+func acceptTLS(credentials *Credentials, connection net.Conn, protocols []string, newConn func(net.Conn, *tls.Config) *tls.Conn) (*SecureConn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), handshakeTimeout)
 	defer cancel()
 	connection = wrapSocket(connection, "")
 	socket, _ := connection.(*tcpSocket)
-	secure, err := runHandshake(ctx, credentials, tls.Server, connection, socket, protocols)
+	secure, err := runHandshake(ctx, credentials, newConn, connection, socket, protocols)
 	if err == nil && secure.GetProtocol() != "" && !credentials.AdmitClient(secure.Conn) {
 		return nil, grpccredentials.ErrConnDispatched
 	}

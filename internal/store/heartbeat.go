@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc/pb"
@@ -25,6 +24,8 @@ const (
 	// A changed route is reported after minHeartbeatInterval, and a longer page is followed by intervalPerReport for each report.
 	minHeartbeatInterval = 10 * time.Millisecond
 	intervalPerReport    = 100 * time.Microsecond
+	// intervalPerStore limits the heartbeats with reports to 10,000 per second in any cluster.
+	intervalPerStore = 100 * time.Microsecond
 	// A leader that has inherited its directory gets the full report in shards, one per heartbeatInterval.
 	reportShardCount = 127
 )
@@ -88,7 +89,7 @@ func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 		sender.nextPage.Store(&page)
 		sender.isDue.Notify()
 		_ = sender.isPageTaken.Wait(ctx)
-		_ = concurrency.Sleep(ctx, sender.store.runtime, max(time.Duration(len(page.reports))*intervalPerReport, minHeartbeatInterval))
+		_ = concurrency.Sleep(ctx, sender.store.runtime, max(time.Duration(len(page.reports))*intervalPerReport, time.Duration(sender.storeCount.Load())*intervalPerStore, minHeartbeatInterval))
 	}
 	return nil
 }
@@ -130,16 +131,6 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load(), ScrubAgeMilliseconds: store.getScrubAgeMilliseconds()}
 	store.manager.FillStatistics(statistics)
 	store.service.FillStatistics(statistics)
-	// Delete with clusterversion.Oldest.
-	if !store.Meta.Gate.IsEnabled(clusterversion.ShardedKeys) {
-		for _, load := range statistics.RangeLoads {
-			load.AppendedKeyspaceId, load.AppendedBytesPerSecond = 0, 0
-		}
-	}
-	// Delete with clusterversion.Oldest.
-	if !store.Meta.Gate.IsEnabled(clusterversion.WriteRates) {
-		statistics.PeakWriteBytesPerSecond = 0
-	}
 	statistics.IsDatabaseDamaged = store.damage.isFound.Load()
 	statistics.IsDiskStalled = statistics.IsDiskStalled || store.identity.IsWriteStalled()
 	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)

@@ -41,6 +41,9 @@ var WriteRates = Feature{Name: "the report of a disk's write rate", MinVersion: 
 // ScanGroups is pb.Job.ScanGroupCount. An earlier worker would take a position for a row key.
 var ScanGroups = Feature{Name: "a scan that is divided by the hosts of the replicas", MinVersion: 8}
 
+// ScanConfirmations is pb.BulkClient.DescribeLeaderships and pb.RangeSpan.Confirmation.
+var ScanConfirmations = Feature{Name: "a scan that followers confirm in batches", MinVersion: 6}
+
 // DeferredIngestSubtasks is a job that scans before it has ingest subtasks. An earlier owner would take its ingest for finished.
 var DeferredIngestSubtasks = Feature{Name: "a scan that precedes the ingest subtasks", MinVersion: 8}
 

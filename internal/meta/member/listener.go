@@ -10,18 +10,17 @@ import (
 // until the listener is closed. etcd's peers offer no protocol.
 func (member *Member) acceptConnections(listener net.Listener, frames *rpc.FrameServer, httpListener, grpcListener *rpc.ChannelListener) {
 	protocols := append(frames.ListProtocols(), rpc.GRPCProtocol)
+	handshakes := rpc.NewHandshakeLimiter(func() bool { return member.running.Load() != nil })
 	rpc.AcceptConnections(listener, func(socket net.Conn) {
-		connection, err := rpc.AcceptTLS(member.config.Credentials, socket, protocols...)
+		connection, err := handshakes.AcceptTLS(member.config.Credentials, socket, protocols...)
 		if err != nil {
 			return
 		}
-		switch running, protocol := member.running.Load(), connection.GetProtocol(); {
-		case protocol == "":
+		switch connection.GetProtocol() {
+		case "":
 			limitRetransmission(socket)
 			httpListener.DeliverConnection(connection.Conn)
-		case running == nil:
-			_ = socket.Close()
-		case protocol == rpc.GRPCProtocol:
+		case rpc.GRPCProtocol:
 			grpcListener.DeliverConnection(connection)
 		default:
 			frames.ServeConn(connection)

@@ -162,7 +162,7 @@ func (member *Member) Run(ctx context.Context, frames *rpc.FrameServer, register
 	server.Start()
 	defer server.HardStop()
 	interceptors := grpc.ChainStreamInterceptor(member.checkStream, member.disk.endStreamOnStall, newWatchBatcher(rate.NewLimiter(watchMessagesPerSecond, watchMessageBurst)))
-	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), interceptors, grpc.ChainUnaryInterceptor(member.checkUnaryCall))...)
+	grpcServer := v3rpc.Server(server, nil, nil, append(rpc.GetServerOptions(), interceptors, grpc.ChainUnaryInterceptor(member.checkUnaryCall), grpc.StatsHandler(&trafficMetrics{}))...)
 	defer grpcServer.Stop()
 	registerServices(grpcServer)
 	pb.RegisterMetaLinksServer(grpcServer, linkServer{member: member})

@@ -32,6 +32,12 @@ func (registry *Registry) countWitnesses(isCounted func(*storeState) bool) (coun
 	return count, totalCount
 }
 
+// missingQuorum is a cached result of checkHistory.
+type missingQuorum struct {
+	reason       string
+	expiryUptime time.Duration
+}
+
 // checkHistory returns "" once the history is admitted, and otherwise what it waits for. It requires condition.
 func (registry *Registry) checkHistory() string {
 	if registry.config.Baseline.IsHistoryAdmitted() {
@@ -40,13 +46,22 @@ func (registry *Registry) checkHistory() string {
 	if len(registry.listUnknownPositions()) > 0 || registry.isCurrent(registry.refusedHeartbeat) {
 		return OldMetaRefusal.String()
 	}
+	// Every heartbeat, and every retry of a waiting gateway or worker, asks. The count visits all stores.
+	uptime := registry.config.Runtime.GetUptime()
+	if registry.missingQuorum.reason != "" && uptime < registry.missingQuorum.expiryUptime {
+		return registry.missingQuorum.reason
+	}
 	hasReported := func(state *storeState) bool {
 		// A store that has fallen silent may have continued under another history.
 		return (state.statistics != nil || state.isStarting) && concurrency.GetElapsedTime(registry.config.Runtime, state.lastContactTime) < LivenessTimeout
 	}
 	if !registry.canAdmitHistory(hasReported) {
 		count, totalCount := registry.countRemainingVoters(registry.getCurrentVoters(), hasReported)
-		return fmt.Sprintf("%d of %d stores have reported since the meta nodes started (expected a majority); %s", count, totalCount, registry.describeAbsentVoters(hasReported))
+		registry.missingQuorum = missingQuorum{
+			reason:       fmt.Sprintf("%d of %d stores have reported since the meta nodes started (expected a majority); %s", count, totalCount, registry.describeAbsentVoters(hasReported)),
+			expiryUptime: uptime + GetFanOutInterval(len(registry.stores))/4,
+		}
+		return registry.missingQuorum.reason
 	}
 	registry.config.Baseline.AdmitHistory()
 	registry.condition.Broadcast()

@@ -148,7 +148,7 @@ type Registry struct {
 	config    Config
 	logger    *slog.Logger
 	clusterID string
-	// stoppedNames is nil until the first call of SetStoppedNames.
+	// stoppedNames is sorted, and nil until the first call of SetStoppedNames.
 	stoppedNames atomic.Pointer[[]string]
 
 	// writeMutex serializes the durable changes. It is acquired before condition.
@@ -166,6 +166,7 @@ type Registry struct {
 	history               history
 	voters                voterConfiguration
 	voterProposal         voterProposal
+	missingQuorum         missingQuorum
 	// pendingWrites is the queue of commitInGroup. isCommittingGroups is true while a task serves it.
 	pendingWrites      []*pendingWrite
 	isCommittingGroups bool
@@ -397,11 +398,17 @@ func (registry *Registry) ListStores() []Store {
 
 func (registry *Registry) isStopped(address *pb.StoreAddress) bool {
 	names := registry.stoppedNames.Load()
-	return names != nil && !address.IsAlive && !address.IsReplaced && slices.Contains(*names, address.Name)
+	if names == nil || address.IsAlive || address.IsReplaced {
+		return false
+	}
+	_, isFound := slices.BinarySearch(*names, address.Name)
+	return isFound
 }
 
 // SetStoppedNames replaces the names of the nodes that were stopped on request.
-func (registry *Registry) SetStoppedNames(names []string) { registry.stoppedNames.Store(&names) }
+func (registry *Registry) SetStoppedNames(names []string) {
+	registry.stoppedNames.Store(new(slices.Sorted(slices.Values(names))))
+}
 
 // WaitForCurrentLiveness returns once each store is dead or has sent another request, so that
 // one that was killed a moment ago is not taken for a live one.

@@ -37,7 +37,7 @@ func readBuildHistory(ctx context.Context, store metakv.Store, jobID uint64) (po
 }
 
 // storeBuildHistory appends the observed points that follow the stored ones, up to the first after the end of
-// job. Every gateway calls it; one that finds a recent point and adds no outage or stall, or loses the race, writes nothing.
+// job. Several gateways call it; one that finds a recent point and adds no outage or stall, or loses the race, writes nothing.
 func storeBuildHistory(ctx context.Context, store metakv.Store, job *queue.JobStatus, observed []point) error {
 	points, revision, err := readBuildHistory(ctx, store, job.ID)
 	if err != nil {

@@ -15,10 +15,13 @@ import (
 	"io/fs"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/meta/events"
 	"rangefill/internal/operator/admin"
@@ -30,6 +33,7 @@ const (
 	// unviewedInterval keeps the metrics current and a history for the next viewer.
 	unviewedInterval = 15 * time.Second
 	refreshTimeout   = 5 * time.Second
+	recorderCount    = 3
 )
 
 //go:embed static
@@ -122,11 +126,19 @@ func (dashboard *Dashboard) serveJob(writer http.ResponseWriter, request *http.R
 	http.NotFound(writer, request)
 }
 
-// Run records the history, and stores that of builds, until ctx ends.
-func (dashboard *Dashboard) Run(ctx context.Context) {
+// Run records the history, and stores that of builds, until ctx ends. A refresh reads all nodes and jobs and scrapes all
+// gateways, so only the first recorderCount gateways refresh without a viewer. httpAddress is that of this one.
+func (dashboard *Dashboard) Run(ctx context.Context, httpAddress string) {
+	var isStandby atomic.Bool
+	go node.WatchGateways(ctx, concurrency.System, dashboard.client.Meta.KV, func(addresses []string) {
+		isStandby.Store(len(addresses) > recorderCount && !slices.Contains(addresses[:recorderCount], httpAddress))
+		setMetricsExported(!isStandby.Load())
+	})
 	for concurrency.Sleep(ctx, concurrency.System, unviewedInterval) == nil {
-		dashboard.getView(ctx)
-		dashboard.storeBuildHistories(ctx)
+		if !isStandby.Load() {
+			dashboard.getView(ctx)
+			dashboard.storeBuildHistories(ctx)
+		}
 	}
 }
 

@@ -7,7 +7,7 @@ import (
 	"rangefill/internal/cluster/node"
 )
 
-// These gauges describe the whole cluster as of the last refresh, so every gateway reports the same values.
+// These gauges describe the whole cluster as of the last refresh, so all gateways that export them report the same values.
 var (
 	isAvailable = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "rangefill_cluster_is_available", Help: "1 if the meta nodes answered this gateway's last status request.",
@@ -25,6 +25,17 @@ var (
 		Name: "rangefill_cluster_build_committed_rows", Help: "Rows in committed checkpoints, summed over the phases of all unfinished builds.",
 	})
 )
+
+// setMetricsExported hides the gauges of a gateway that does not refresh them.
+func setMetricsExported(isExported bool) {
+	for _, gauge := range []prometheus.Collector{isAvailable, unhealthyNodeCount, minAvailableRatio, jobCount, committedRowCount} {
+		if isExported {
+			_ = prometheus.Register(gauge) // It fails only if the gauge is registered.
+		} else {
+			prometheus.Unregister(gauge)
+		}
+	}
+}
 
 func updateMetrics(view *view) {
 	if view.Error != "" {

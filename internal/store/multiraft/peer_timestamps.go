@@ -12,6 +12,10 @@ import (
 // while an earlier process could act. It therefore stores, per peer, a timestamp at which that peer already ignored
 // those processes. A missing voter of a later range needs no recovery. See journal/bugs/proved-restart-waits-for-dead-store.md.
 
+// In a cluster of more than maxProbedStoreCount stores, only those that already exchange messages with this one get a
+// timestamp. A power loss would otherwise connect every pair of stores.
+const maxProbedStoreCount = 32
+
 // LoadPeerTimestamp adds a stored timestamp, or deletes it after a start without a proof.
 func (core *Core) LoadPeerTimestamp(storeID, timestamp uint64) error {
 	if !core.config.Proof.IsStateComplete {
@@ -27,7 +31,8 @@ func (core *Core) requestPeerTimestamps() {
 	}
 	var storeIDs []uint64
 	for _, storeID := range core.peers.aliveInMeta {
-		if core.peerTimestamps[storeID] != 0 {
+		isContacted := len(core.peers.aliveInMeta) <= maxProbedStoreCount || core.peers.byStoreID[storeID] != nil
+		if core.peerTimestamps[storeID] != 0 || !isContacted {
 			continue
 		}
 		if target := core.peers.getPeer(storeID); target.hasSeenThisProcess {
