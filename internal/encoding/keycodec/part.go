@@ -129,6 +129,11 @@ func (part *Part) appendWeights(destination, field []byte) (_ []byte, isDecodabl
 			return appended, flags&flagNotCanonical == 0
 		}
 	}
+	if part.weights.version1 == nil {
+		if appended, isKnown := part.weights.appendKnownText(destination, field, maxWeightCount); isKnown {
+			return appended, false
+		}
+	}
 	return part.weights.appendText(destination, string(field), maxWeightCount), false
 }
 

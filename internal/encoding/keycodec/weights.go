@@ -52,6 +52,7 @@ type weightEncoder struct {
 	canonicalCharacters [256]byte
 	// symbols holds the one-byte symbols of characters, or 0, and canonicalSymbols those without flagNotCanonical.
 	symbols, canonicalSymbols [utf8.RuneSelf]byte
+	pages                     symbolPages
 }
 
 func newWeightEncoder(id collation.ID, encoding pb.KeyEncoding) *weightEncoder {
