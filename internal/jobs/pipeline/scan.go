@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"time"
 
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/block"
@@ -87,6 +88,9 @@ func (task *execution) readRows(ctx context.Context) (nextKey []byte, run *Run, 
 	task.buffers.builder.KeepsRawBatches = sizing.CanKeepRawBatches(task.SlotBytes, task.Job.Plan)
 	task.buffers.builder.Reset()
 
+	if factor := task.Job.Plan.ScanIntervalFactor; factor > 1 {
+		task.PostponeCheckpoint(time.Duration(factor-1) * task.GetTimeUntilCheckpoint())
+	}
 	span := task.Subtask.GetRemainingSpan()
 	for !span.IsEmpty() && run.rowCount < rowLimit && !run.IsFull() {
 		grant, err := task.AcquireRows(ctx, rowLimit-run.rowCount)

@@ -182,15 +182,11 @@ func getMergeWidth(slotBytes uint64) uint64 {
 
 // chooseSlotBytes returns the least memory per subtask with which the runs are well below the merge
 // width, or else the most that all workers allow. Less memory per subtask lets more run at once.
-func chooseSlotBytes(plan *pb.JobPlan, workers []*pb.WorkerRegistration) (scanBytes, mergeBytes uint64) {
-	maxSlotBytes := uint64(math.MaxUint64)
-	for _, worker := range workers {
-		maxSlotBytes = min(maxSlotBytes, worker.GetMaxSlotBytes())
-	}
+func chooseSlotBytes(plan *pb.JobPlan, maxSlotBytes, maxRunRowCount uint64) (scanBytes, mergeBytes uint64) {
 	var runRowCount uint64
 	for mergeBytes = minMergeSlotBytes; mergeBytes < maxSlotBytes; mergeBytes += mergeBytes / 8 {
 		// More memory would not make a run larger once it has a whole checkpoint.
-		if runRowCount < DefaultCheckpointRowLimit {
+		if runRowCount < maxRunRowCount {
 			scanBytes = min(2*mergeBytes, maxSlotBytes)
 			runRowCount, _ = GetRunCapacity(scanBytes, plan)
 		}
@@ -228,7 +224,12 @@ func ComputeLayout(ctx context.Context, sampler Sampler, workers []*pb.WorkerReg
 	plan.RunBytesPerRow += sample.OmittedBytesPerRow
 	maxEncodedBytes += float64(sample.OmittedBytesPerRow)
 
-	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, workers)
+	maxSlotBytes, maxRunRowCount := getMaxSlotBytes(workers), uint64(DefaultCheckpointRowLimit)
+	if options.CheckpointRowLimit == 0 && options.SubtaskRowCount == 0 && options.MaxMergeWidth == 0 {
+		enlargeRuns(plan, maxSlotBytes)
+		maxRunRowCount = plan.CheckpointRowLimit
+	}
+	plan.ScanSlotBytes, plan.MergeSlotBytes = chooseSlotBytes(plan, maxSlotBytes, maxRunRowCount)
 	plan.MaxWorkerSlotCount = chooseMaxWorkerSlotCount(plan, workers)
 	result.SlotCount = countSlots(plan, workers, plan.ScanSlotBytes)
 	mergeSlotCount := countSlots(plan, workers, plan.MergeSlotBytes)

@@ -144,6 +144,19 @@ func TestWorkersBesideStoresDoNotMultiplyTheSlices(t *testing.T) {
 	require.Less(t, len(shared.ScanKeys), 3*int(shared.Plan.MaxMergeWidth)/4, "runs of slow checkpoints would need a second level")
 }
 
+func TestRunsAreEnlargedOnlyIfThatSavesALevel(t *testing.T) {
+	for name, testCase := range map[string]struct{ rowCount, maxSlotBytes uint64 }{
+		"one level anyway": {30e9, 512 << 20}, "too many rows": {200e9, 512 << 20}, "too little memory": {100e9, 128 << 20},
+	} {
+		plan := &pb.JobPlan{EstimatedRowCount: testCase.rowCount, CheckpointRowLimit: DefaultCheckpointRowLimit, EntryBytesPerRow: 20, RunBytesPerRow: 8}
+		enlargeRuns(plan, testCase.maxSlotBytes)
+		require.EqualValues(t, DefaultCheckpointRowLimit, plan.CheckpointRowLimit, name)
+	}
+	layout := computeLayoutForWorkers(t, newSyntheticTable(10_000, 10e6), slices.Repeat([]*pb.WorkerRegistration{{SlotCount: 12, SlotBytes: 256 << 20}}, 200))
+	require.False(t, layout.NeedsCombine)
+	require.LessOrEqual(t, layout.Plan.CheckpointRowLimit, uint64(maxRunSizeFactor*DefaultCheckpointRowLimit))
+}
+
 func TestLayoutOfSmallTableHasOneSubtaskPerPhase(t *testing.T) {
 	result := computeSyntheticLayout(t, newSyntheticTable(1, 1000), 4)
 	require.Empty(t, result.ScanKeys)

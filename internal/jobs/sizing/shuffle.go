@@ -17,7 +17,20 @@ const (
 	// The upload of a stripe, with its syncs, costs about as much as fetchesPerUpload requests of a merge.
 	fetchesPerUpload = 4
 	minStripeBytes   = 1 << 20
+	// Runs are enlarged up to maxRunSizeFactor times if they would exceed maxRunShare of the merge width, and then take enlargedRunShare of it.
+	maxRunSizeFactor              = 4
+	maxRunShare, enlargedRunShare = 0.75, 0.6
 )
+
+// enlargeRuns raises the plan's default checkpoint limit if that saves the second level. A crash then repeats more work.
+func enlargeRuns(plan *pb.JobPlan, maxSlotBytes uint64) {
+	rowCount, mergeWidth := float64(plan.EstimatedRowCount), float64(getMergeWidth(maxSlotBytes))
+	rowLimit := uint64(rowCount / min(enlargedRunShare*mergeWidth, maxSubtaskCount) / fillFactor)
+	capacity, _ := GetRunCapacity(maxSlotBytes, plan)
+	if rowCount/(fillFactor*DefaultCheckpointRowLimit) > maxRunShare*mergeWidth && rowLimit <= min(capacity, maxRunSizeFactor*DefaultCheckpointRowLimit) {
+		plan.CheckpointRowLimit, plan.ScanIntervalFactor = rowLimit, uint32(divideRoundingUp(rowLimit, DefaultCheckpointRowLimit))
+	}
+}
 
 // GetCombinedRunCounts returns how many runs the combines should leave, and the most that keeps a margin below the merge width.
 func GetCombinedRunCounts(plan *pb.JobPlan) (preferredCount, maxCount int) {

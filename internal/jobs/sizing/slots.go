@@ -23,6 +23,15 @@ func countSlots(plan *pb.JobPlan, workers []*pb.WorkerRegistration, slotBytes ui
 	return count
 }
 
+// getMaxSlotBytes returns the most memory per subtask that all workers allow.
+func getMaxSlotBytes(workers []*pb.WorkerRegistration) uint64 {
+	slotBytes := uint64(math.MaxUint64)
+	for _, worker := range workers {
+		slotBytes = min(slotBytes, worker.GetMaxSlotBytes())
+	}
+	return slotBytes
+}
+
 // chooseMaxWorkerSlotCount returns pb.JobPlan.MaxWorkerSlotCount for a plan that has its slot sizes.
 func chooseMaxWorkerSlotCount(plan *pb.JobPlan, workers []*pb.WorkerRegistration) uint32 {
 	subtaskCount := max(uint64(math.Sqrt(float64(plan.EstimatedRowCount)/preferredSliceRowCount)), plan.EstimatedRowCount/DefaultCheckpointRowLimit)
@@ -35,10 +44,10 @@ func chooseMaxWorkerSlotCount(plan *pb.JobPlan, workers []*pb.WorkerRegistration
 
 // getSpareSlotBytes returns the most memory per merge with which no worker runs fewer merges than under the plan.
 func getSpareSlotBytes(plan *pb.JobPlan, workers []*pb.WorkerRegistration) uint64 {
-	slotBytes := uint64(math.MaxUint64)
+	slotBytes := getMaxSlotBytes(workers)
 	for _, worker := range workers {
 		usedCount := max(plan.LimitSlots(worker, worker.CountSlots(plan.MergeSlotBytes)), 1)
-		slotBytes = min(slotBytes, worker.GetMaxSlotBytes(), uint64(worker.SlotCount)*worker.SlotBytes/usedCount)
+		slotBytes = min(slotBytes, uint64(worker.SlotCount)*worker.SlotBytes/usedCount)
 	}
 	return slotBytes
 }

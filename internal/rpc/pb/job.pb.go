@@ -574,8 +574,10 @@ type JobPlan struct {
 	MaxWorkerSlotCount uint32 `protobuf:"varint,62,opt,name=max_worker_slot_count,json=maxWorkerSlotCount,proto3" json:"max_worker_slot_count,omitempty"`
 	// If set, the scan of a table is divided by keys even if workers run on the stores' hosts.
 	AvoidsScanGroups bool `protobuf:"varint,63,opt,name=avoids_scan_groups,json=avoidsScanGroups,proto3" json:"avoids_scan_groups,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// If set, runs are enlarged to save a level of the shuffle, and a scan's checkpoint interval is this many times as long.
+	ScanIntervalFactor uint32 `protobuf:"varint,64,opt,name=scan_interval_factor,json=scanIntervalFactor,proto3" json:"scan_interval_factor,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *JobPlan) Reset() {
@@ -746,6 +748,13 @@ func (x *JobPlan) GetAvoidsScanGroups() bool {
 		return x.AvoidsScanGroups
 	}
 	return false
+}
+
+func (x *JobPlan) GetScanIntervalFactor() uint32 {
+	if x != nil {
+		return x.ScanIntervalFactor
+	}
+	return 0
 }
 
 // PlanPage holds the next keys of the plan's two ascending lists.
@@ -1878,7 +1887,7 @@ const file_job_proto_rawDesc = "" +
 	"\bJobEvent\x12+\n" +
 	"\x11unix_milliseconds\x18\x01 \x01(\x03R\x10unixMilliseconds\x12\x12\n" +
 	"\x04kind\x18\x02 \x01(\tR\x04kind\x12\x18\n" +
-	"\amessage\x18\x03 \x01(\tR\amessage\"\x87\a\n" +
+	"\amessage\x18\x03 \x01(\tR\amessage\"\xb9\a\n" +
 	"\aJobPlan\x12&\n" +
 	"\x05table\x18\x01 \x01(\v2\x10.rangefill.TableR\x05table\x12\x1d\n" +
 	"\n" +
@@ -1901,7 +1910,8 @@ const file_job_proto_rawDesc = "" +
 	"\x14partitions_per_slice\x18< \x01(\rR\x12partitionsPerSlice\x12!\n" +
 	"\fstripe_count\x18= \x01(\rR\vstripeCount\x121\n" +
 	"\x15max_worker_slot_count\x18> \x01(\rR\x12maxWorkerSlotCount\x12,\n" +
-	"\x12avoids_scan_groups\x18? \x01(\bR\x10avoidsScanGroups\"N\n" +
+	"\x12avoids_scan_groups\x18? \x01(\bR\x10avoidsScanGroups\x120\n" +
+	"\x14scan_interval_factor\x18@ \x01(\rR\x12scanIntervalFactor\"N\n" +
 	"\bPlanPage\x12%\n" +
 	"\x0epartition_keys\x18\x01 \x03(\fR\rpartitionKeys\x12\x1b\n" +
 	"\tscan_keys\x18\x02 \x03(\fR\bscanKeys\"*\n" +

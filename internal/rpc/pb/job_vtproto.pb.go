@@ -84,6 +84,7 @@ func (m *JobPlan) CloneVT() *JobPlan {
 	r.StripeCount = m.StripeCount
 	r.MaxWorkerSlotCount = m.MaxWorkerSlotCount
 	r.AvoidsScanGroups = m.AvoidsScanGroups
+	r.ScanIntervalFactor = m.ScanIntervalFactor
 	if len(m.unknownFields) > 0 {
 		r.unknownFields = make([]byte, len(m.unknownFields))
 		copy(r.unknownFields, m.unknownFields)
@@ -564,6 +565,9 @@ func (this *JobPlan) EqualVT(that *JobPlan) bool {
 		return false
 	}
 	if this.AvoidsScanGroups != that.AvoidsScanGroups {
+		return false
+	}
+	if this.ScanIntervalFactor != that.ScanIntervalFactor {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -1383,6 +1387,13 @@ func (m *JobPlan) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ScanIntervalFactor != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ScanIntervalFactor))
+		i--
+		dAtA[i] = 0x4
+		i--
+		dAtA[i] = 0x80
 	}
 	if m.AvoidsScanGroups {
 		i--
@@ -2671,6 +2682,9 @@ func (m *JobPlan) SizeVT() (n int) {
 	if m.AvoidsScanGroups {
 		n += 3
 	}
+	if m.ScanIntervalFactor != 0 {
+		n += 2 + protohelpers.SizeOfVarint(uint64(m.ScanIntervalFactor))
+	}
 	n += len(m.unknownFields)
 	return n
 }
@@ -3807,6 +3821,25 @@ func (m *JobPlan) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.AvoidsScanGroups = bool(v != 0)
+		case 64:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ScanIntervalFactor", wireType)
+			}
+			m.ScanIntervalFactor = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ScanIntervalFactor |= uint32(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
