@@ -48,7 +48,7 @@ const (
 	insertLineStatement  = "INSERT INTO " + linesTableName + " VALUES (?, ?, ?, ?)"
 	insertEventStatement = "INSERT INTO " + eventsTableName + " (order_id, kind, created_at) VALUES (?, ?, ?)"
 	readEventsStatement  = "SELECT kind FROM " + eventsTableName + " WHERE order_id = ? ORDER BY created_at DESC LIMIT 5"
-	readBalanceStatement = "SELECT amount_cents FROM " + balancesTableName + " WHERE customer_id = ? AND carrier_id = ?"
+	lockBalanceStatement = "SELECT amount_cents FROM " + balancesTableName + " WHERE customer_id = ? AND carrier_id = ? FOR UPDATE"
 	addBalanceStatement  = "INSERT INTO " + balancesTableName + " VALUES (?, ?, ?) ON DUPLICATE KEY UPDATE amount_cents = amount_cents + VALUES(amount_cents)"
 	hotRowStatement      = "UPDATE " + countersTableName + " SET total = total + 1 WHERE id = 1"
 )
@@ -66,7 +66,7 @@ func (traffic *traffic) makeProductionStreams(totalWriteRate float64) []*stream 
 			rate: options.WriteRate, chooseOperation: planner.chooseProductionWrite,
 			statements: []string{
 				statements[insertOrder], lockOrderStatement, changeOrderStatement, insertLineStatement, insertEventStatement,
-				readEventsStatement, readBalanceStatement, addBalanceStatement,
+				readEventsStatement, lockBalanceStatement, addBalanceStatement,
 			},
 		},
 		{
@@ -130,7 +130,7 @@ func (session *session) createOrder(operation operation) error {
 	values := session.makeInsertedValues(operation)
 	id, customer, amountCents, carrier := values[0], values[1], values[4], values[standardColumnCount+carrierPosition]
 	var balanceCents int64
-	if err := session.prepared[readBalanceStatement].QueryRow(customer, carrier).Scan(&balanceCents); err != nil && !errors.Is(err, sql.ErrNoRows) {
+	if err := session.prepared[lockBalanceStatement].QueryRow(customer, carrier).Scan(&balanceCents); err != nil && !errors.Is(err, sql.ErrNoRows) {
 		return err
 	}
 	if err := session.changeOneRow(session.statements[insertOrder], values...); err != nil {
