@@ -46,7 +46,7 @@ A grouped aggregate of the call itself on one table, a plain output and arithmet
 ## Values that index entries hold
 
 `JSON_VALID` of a bare number of over 17 digits was 0 in every table definition, because existing entries hold that value. A new key encoding was not needed: a `CHECK` and a stored column have no entry that must be found again, so they now compute MySQL's value.
-An index keeps the old one, which no query reads. A virtual column keeps it for existing rows, and admits no new such row.
+An index keeps the old one, which no query reads. A virtual column keeps it for existing rows, and admits no new such row. The same holds for a comparison of the digits above.
 
 ## Not changed
 

@@ -6,7 +6,7 @@
 
 **Cause.** The engine supplies all of MySQL's names with constant values.
 
-**Fix.** `SHOW STATUS` lists only what is counted, and every `innodb_` table is error 1235. Each session has its own counters, which a listing sums. That also removed two increments of a global counter from each statement.
+**Fix.** `SHOW STATUS` lists only what is counted, and the `innodb_` tables are error 1235, except those of compressed pages, which exporters read by default. Each session has its own counters, which a listing sums. That also removed two increments of a global counter from each statement.
 
 **Rejected.** Filling `innodb_trx` from one gateway's sessions would hide the transactions of the others.
 

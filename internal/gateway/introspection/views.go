@@ -120,8 +120,8 @@ func (database InformationSchema) GetTableInsensitive(ctx *sql.Context, name str
 	table, isFound, err := database.Database.GetTableInsensitive(ctx, name)
 	switch listing, _ := table.(*information_schema.InformationSchemaTable); {
 	case listing == nil:
-	case strings.HasPrefix(listing.TableName, "innodb_"):
-		// An empty table would claim, for example, that no transaction is open.
+	case strings.HasPrefix(listing.TableName, "innodb_") && !strings.HasPrefix(listing.TableName, "innodb_cmp"):
+		// An empty table would claim, for example, that no transaction is open. It is true of compressed pages, which exporters read.
 		rejectRead := func(*sql.Context, sql.Catalog) (sql.RowIter, error) {
 			return nil, sqlerror.NewNotSupported("information_schema.%s, since there is no InnoDB; use SHOW PROCESSLIST, the database rangefill or the metrics", listing.TableName)
 		}

@@ -11,5 +11,6 @@ SELECT SLEEP(1)
 SHOW GLOBAL STATUS LIKE 'Uptime' ~> ^Uptime,[1-9]
 SHOW GLOBAL STATUS LIKE 'validate%' =>
 SELECT COUNT(*) FROM information_schema.innodb_trx => error 1235
+SELECT COUNT(*) FROM information_schema.innodb_cmp => 0
 SELECT host FROM information_schema.processlist WHERE id = CONNECTION_ID() ~> ^127\.0\.0\.1:\d+ 
 SELECT @@port <> 3306 => 1

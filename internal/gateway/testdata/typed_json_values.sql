@@ -62,6 +62,10 @@ SELECT JSON_ARRAY(price) FROM (SELECT JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2)
 ALTER TABLE labels ADD computed VARCHAR(9) AS (JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2))) => error 1235
 ALTER TABLE labels ADD computed VARCHAR(9) AS (JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2))) STORED
 SELECT computed FROM labels => 2.2
+CREATE TABLE limits (doc JSON, is_low INT AS (JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2)) < 1.26), is_high INT AS (JSON_VALUE(doc, '$' RETURNING DECIMAL(6,2)) >= 2.26) STORED)
+INSERT INTO limits (doc) VALUES ('1.255') => error 1235
+INSERT INTO limits (doc) VALUES ('2.255')
+SELECT is_low, is_high FROM limits => 0,0
 -- An index holds 0 for JSON_VALID of a long number, so it serves only an expression that does not depend on that.
 CREATE TABLE texts (id INT PRIMARY KEY, body VARCHAR(99), KEY by_validity ((JSON_VALID(body))), KEY by_if ((IF(JSON_VALID(body), body->>'$.a', NULL))), KEY by_case ((CASE WHEN JSON_VALID(body) THEN body->>'$.a' END)))
 INSERT INTO texts VALUES (1, '89014103211118510720'), (2, '{"a": 1}'), (3, 'x')

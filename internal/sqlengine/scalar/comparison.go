@@ -331,7 +331,9 @@ func (bound *comparison) Eval(ctx *sql.Context, row sql.Row) (any, error) {
 	result, err := bound.computeResult(&state, row)
 	if state.hasRoundedDigits && err == nil {
 		state = evaluation{ctx: ctx, digitsMode: keepsDigits, isQuiet: true}
-		if other, err := bound.computeResult(&state, row); other != result {
+		if other, err := bound.computeResult(&state, row); other != result && keepsIndexedValues(ctx) {
+			warnOfIndexedValue(ctx, comparedDigitsForm)
+		} else if other != result {
 			return nil, cmp.Or(err, errReturnedDigits)
 		}
 	}

@@ -39,9 +39,15 @@ func CheckVirtualText(ctx *sql.Context, text string, columns sql.Schema) error {
 	return nil
 }
 
-// warnOfLongNumber adds a warning even in strict mode, so that the column of an existing row stays readable.
-func warnOfLongNumber(ctx *sql.Context) {
+// The forms for which a virtual column has another value than in MySQL.
+const (
+	longNumberForm     = "JSON text that is a number of more than 17 digits"
+	comparedDigitsForm = "comparing digits of JSON_VALUE beyond the scale of its RETURNING DECIMAL"
+)
+
+// warnOfIndexedValue adds a warning even in strict mode, so that the column of an existing row stays readable.
+func warnOfIndexedValue(ctx *sql.Context, form string) {
 	if settings, _ := ctx.Session.(definitionSession); settings.isVirtualColumn {
-		ctx.Warn(int(sqlerror.NotSupported), "a virtual column does not support JSON text that is a number of more than 17 digits; declare the column STORED")
+		ctx.Warn(int(sqlerror.NotSupported), "a virtual column does not support %s; declare the column STORED", form)
 	}
 }

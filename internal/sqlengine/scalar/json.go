@@ -177,7 +177,7 @@ func (in *invocation) tryParseDocument() (types.JSONDocument, error) {
 		in.rejectValue("%s of text with an unpaired surrogate escape; remove that escape", strings.ToUpper(in.name))
 	}
 	if in.hasLongNumber = parser.hasLongNumber; in.hasLongNumber && keepsIndexedValues(in.ctx) {
-		warnOfLongNumber(in.ctx)
+		warnOfIndexedValue(in.ctx, longNumberForm)
 	}
 	return document, parser.err
 }

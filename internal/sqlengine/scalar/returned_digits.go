@@ -14,25 +14,27 @@ import (
 
 var errReturnedDigits = sqlerror.NewNotSupported("a result that depends on the digits of JSON_VALUE beyond the scale of its RETURNING DECIMAL; ROUND that call, or raise the scale")
 
-// digitsMode is how an evaluation compares such a value.
+// digitsMode is how an evaluation compares such a value. The zero value rejects it.
 type digitsMode int
 
+// A comparison is evaluated in both of these modes, which must agree.
 const (
-	rejectsDigits digitsMode = iota
-	// A comparison is evaluated in both of these modes, which must agree.
-	roundsDigits
+	roundsDigits digitsMode = iota + 1
 	keepsDigits
 )
 
 // readComparedDigits returns the value to compare for number, whose operand has hasReturnedDigits.
 func (state *evaluation) readComparedDigits(number *apd.Decimal, from *operand) any {
 	switch rounded := from.roundToScale(number); {
-	case rounded.Cmp(number) == 0 || keepsIndexedValues(state.ctx):
+	case rounded.Cmp(number) == 0:
 		return rounded
-	case state.digitsMode == keepsDigits || from.isInTable:
+	case state.digitsMode == keepsDigits || from.isInTable && !keepsIndexedValues(state.ctx):
 		return number
 	case state.digitsMode == roundsDigits:
 		state.hasRoundedDigits = true
+		return rounded
+	case keepsIndexedValues(state.ctx):
+		warnOfIndexedValue(state.ctx, comparedDigitsForm)
 		return rounded
 	}
 	return state.setError(errReturnedDigits)
