@@ -1,0 +1,186 @@
+#!/usr/bin/env python3
+"""Measures the binlog on a new local cluster, and prints one line per result.
+
+bulk:    records and serves rows that 16 sessions insert, 1,000 per statement.
+backlog: records the single-row transactions that a paused job has missed.
+traffic: compares the application's latency with the binlog off and on, alternately, and samples the lag.
+idle:    compares the CPU time and the awake replicas of an idle cluster with many ranges.
+largest: reports the worker's memory for one transaction of about 1 GB.
+"""
+
+import argparse
+import base64
+import concurrent.futures
+import json
+import os
+import pathlib
+import re
+import subprocess
+import tempfile
+import time
+import urllib.request
+from collections.abc import Callable
+from typing import Any
+
+
+class Cluster:
+    """A local cluster with one worker."""
+
+    def __init__(self, binary: str, directory: str, store_count: int) -> None:
+        self.binary, self.directory = binary, pathlib.Path(directory)
+        self.run("cluster", "start", "--workers", "1", "--stores", str(store_count))
+        self.status = self.run_for_json("cluster", "status")
+        self.password = (self.directory / "cluster/certs/root.password").read_text().strip()
+
+    def run(self, *arguments: str, script: str | None = None) -> str:
+        command = [self.binary, *arguments, "--dir", str(self.directory / "cluster")]
+        result = subprocess.run(command, input=script, capture_output=True, text=True, check=False)
+        if result.returncode != 0:
+            raise RuntimeError(f"{command}: exit_status={result.returncode}: {result.stderr}")
+        return result.stdout
+
+    def run_for_json(self, *arguments: str) -> Any:
+        return json.loads(self.run(*arguments, "--json"))
+
+    def sum_metric(self, role: str, name: str) -> float:
+        total, headers = 0.0, {"Authorization": "Basic " + base64.b64encode(f"root:{self.password}".encode()).decode()}
+        for node in self.status["nodes"]:
+            if node["role"] == role:
+                with urllib.request.urlopen(urllib.request.Request(f"http://{node['http_address']}/metrics", headers=headers)) as response:
+                    total += sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (.*)$", response.read().decode(), re.MULTILINE)))
+        return total
+
+    def get_cpu_seconds(self, role: str) -> float:
+        return self.sum_metric(role, "process_cpu_seconds_total")
+
+    def get_worker_peak_mebibytes(self) -> int:
+        pid = next(node["pid"] for node in self.status["nodes"] if node["role"] == "worker")
+        return int(re.findall(r"VmHWM:\s*(\d+)", pathlib.Path(f"/proc/{pid}/status").read_text())[0]) // 1024
+
+    def wait_for_rows(self, row_count: int) -> None:
+        while self.sum_metric("worker", "rangefill_binlog_rows_total") < row_count:
+            time.sleep(0.02)
+
+    def sample_lag(self, action: Callable[[], Any]) -> tuple[Any, str]:
+        """Runs action, and returns its result and the percentiles of the lag."""
+        lags = []
+        with concurrent.futures.ThreadPoolExecutor() as executor:
+            future = executor.submit(action)
+            while not future.done():
+                lags.append(self.sum_metric("worker", "rangefill_binlog_lag_seconds"))
+                time.sleep(0.05)
+        lags.sort()
+        return future.result(), f"lag_p50_seconds={lags[len(lags) // 2]:.2f} lag_p99_seconds={lags[len(lags) * 99 // 100]:.2f}"
+
+    def time_serving(self, mysqlbinlog: str) -> float:
+        host, port = self.status["sql_addresses"][0].split(":")
+        command = [mysqlbinlog, "--no-defaults", "-h", host, "-P", port, "-u", "root", "--read-from-remote-server", "--raw", "--to-last-log", "binlog.000001"]
+        start_time = time.monotonic()
+        subprocess.run(command, cwd=self.directory, env={**os.environ, "MYSQL_PWD": self.password}, check=True)
+        return time.monotonic() - start_time
+
+
+def measure_bulk(cluster: Cluster, options: argparse.Namespace) -> None:
+    session_count, statement_rows = 16, 1000
+    statement_count = options.rows // session_count // statement_rows
+    row_count = statement_count * session_count * statement_rows
+    cluster.run("workload", "init", "--rows", str(statement_rows))
+    cluster.run("sql", script="".join(f"CREATE TABLE shop.copy_{session} LIKE shop.orders;" for session in range(session_count)))
+    cluster.run("binlog", "enable")
+
+    def insert_rows(session: int) -> None:
+        statements = (
+            f"INSERT INTO shop.copy_{session} SELECT id + {index * statement_rows}, customer_id, created_at, amount_cents, status FROM shop.orders;"
+            for index in range(statement_count)
+        )
+        cluster.run("sql", script="\n".join(statements))
+
+    def insert_and_record() -> None:
+        with concurrent.futures.ThreadPoolExecutor(session_count) as executor:
+            list(executor.map(insert_rows, range(session_count)))
+        cluster.wait_for_rows(row_count)
+
+    start_time, start_cpu = time.monotonic(), cluster.get_cpu_seconds("worker")
+    _, lags = cluster.sample_lag(insert_and_record)
+    rate, cpu_seconds = row_count / (time.monotonic() - start_time), cluster.get_cpu_seconds("worker") - start_cpu
+    print(f"recorded_rows_per_second={rate:.0f} {lags} worker_cpu_microseconds_per_row={cpu_seconds / row_count * 1e6:.1f}")
+    print(f"served_rows_per_second={row_count / cluster.time_serving(options.mysqlbinlog):.0f}")
+
+
+def measure_backlog(cluster: Cluster, options: argparse.Namespace) -> None:
+    cluster.run("workload", "init", "--rows", str(options.rows))
+    job_id = str(cluster.run_for_json("binlog", "enable")["job_id"])
+    cluster.run("job", "pause", job_id)
+    cluster.run("workload", "run", "--rate", str(options.rate), "--read-share", "0", "--duration", options.duration)
+    start_cpu = {role: cluster.get_cpu_seconds(role) for role in ("worker", "store")}
+    cluster.run("job", "resume", job_id)
+    start_time = time.monotonic()
+    while not 0 < cluster.sum_metric("worker", "rangefill_binlog_lag_seconds") < 0.5:
+        time.sleep(0.02)
+    seconds, count = time.monotonic() - start_time, cluster.sum_metric("worker", "rangefill_binlog_transactions_total")
+    costs = " ".join(f"{role}_cpu_microseconds={(cluster.get_cpu_seconds(role) - start) / count * 1e6:.1f}" for role, start in start_cpu.items())
+    print(f"transaction_count={count:.0f} recorded_per_second={count / seconds:.0f} {costs}")
+    print(f"served_per_second={count / cluster.time_serving(options.mysqlbinlog):.0f}")
+
+
+def measure_traffic(cluster: Cluster, options: argparse.Namespace) -> None:
+    cluster.run("workload", "init", "--rows", str(options.rows), "--ranges", str(options.ranges))
+
+    def run_traffic() -> str:
+        return cluster.run("workload", "run", "--rate", str(options.rate), "--duration", options.duration).splitlines()[-1]
+
+    print(f"{'':7} {'':8} {'READS':>9} {'P50':>8} {'P99':>8} {'MAX':>8} {'WRITES':>9} {'P50':>8} {'P99':>8} {'MAX':>8}")
+    run_traffic()
+    for command in ("disable", "enable") * 3:
+        cluster.run("binlog", command)
+        start_cpu = {role: cluster.get_cpu_seconds(role) for role in ("worker", "store", "gateway")}
+        latencies, lags = cluster.sample_lag(run_traffic)
+        costs = " ".join(f"{role}_cpu_seconds={cluster.get_cpu_seconds(role) - start:.1f}" for role, start in start_cpu.items())
+        print(f"{command:7} {latencies} {lags} {costs}", flush=True)
+
+
+def measure_idle(cluster: Cluster, options: argparse.Namespace) -> None:
+    seconds = 10
+    cluster.run("workload", "init", "--rows", str(options.rows), "--ranges", str(options.ranges))
+    for command in ("disable", "enable") * 2:
+        cluster.run("binlog", command)
+        time.sleep(seconds)
+        start_cpu = {role: cluster.get_cpu_seconds(role) for role in ("worker", "store")}
+        _, lags = cluster.sample_lag(lambda: time.sleep(seconds))
+        costs = " ".join(f"{role}_cores={(cluster.get_cpu_seconds(role) - start) / seconds:.3f}" for role, start in start_cpu.items())
+        awake_count, gap_count = cluster.sum_metric("store", "rangefill_raft_awake_replicas"), cluster.sum_metric("worker", "rangefill_kvclient_version_gaps_total")
+        print(f"{command:7} awake_replicas={awake_count:.0f} gap_count={gap_count:.0f} {lags} {costs}", flush=True)
+
+
+def measure_largest(cluster: Cluster, options: argparse.Namespace) -> None:
+    cluster.run("workload", "init", "--rows", str(options.rows), "--row-bytes", str(850_000_000 // options.rows))
+    cluster.run("binlog", "enable")
+    print(f"worker_peak_mebibytes_before={cluster.get_worker_peak_mebibytes()}")
+    cluster.run("sql", "-e", "CREATE TABLE shop.copy LIKE shop.orders; INSERT INTO shop.copy SELECT * FROM shop.orders")
+    start_time = time.monotonic()
+    cluster.wait_for_rows(options.rows)
+    print(f"recording_seconds={time.monotonic() - start_time:.1f} worker_peak_mebibytes={cluster.get_worker_peak_mebibytes()}")
+
+
+def main() -> None:
+    methods = {"bulk": measure_bulk, "backlog": measure_backlog, "traffic": measure_traffic, "idle": measure_idle, "largest": measure_largest}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("binary")
+    parser.add_argument("method", choices=methods)
+    parser.add_argument("--rows", type=int, default=2_000_000)
+    parser.add_argument("--ranges", type=int, default=0)
+    parser.add_argument("--stores", type=int, default=3)
+    parser.add_argument("--rate", type=int, default=14_000)
+    parser.add_argument("--duration", default="15s")
+    parser.add_argument("--mysqlbinlog", default=str(pathlib.Path(".tools/mysql/bin/mysqlbinlog").resolve()))
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as directory:
+        cluster = Cluster(options.binary, directory, options.stores)
+        try:
+            methods[options.method](cluster, options)
+        finally:
+            cluster.run("cluster", "stop")
+
+
+if __name__ == "__main__":
+    main()
