@@ -143,7 +143,7 @@ func (catalog *Catalog) PruneHistory(ctx context.Context, published *pb.SafePoin
 			deletions = append(deletions, metakv.Delete(makeHistoryKey(former.Table)))
 		}
 	}
-	return cmp.Or(err, catalog.commitInBatches(ctx, deletions), catalog.pruneSchemaLog(ctx))
+	return cmp.Or(err, catalog.commitInBatches(ctx, deletions), catalog.PruneSchemaLog(ctx))
 }
 
 func (catalog *Catalog) commitInBatches(ctx context.Context, operations []metakv.Operation) error {

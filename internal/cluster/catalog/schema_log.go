@@ -144,8 +144,8 @@ func (catalog *Catalog) ListTablesAtRevision(ctx context.Context, revision int64
 	return tables, err
 }
 
-// pruneSchemaLog deletes the records that no binlog needs. It reads the cursor last, so a new binlog starts above all that it has listed.
-func (catalog *Catalog) pruneSchemaLog(ctx context.Context) error {
+// PruneSchemaLog deletes the records that no binlog needs. It reads the cursor last, so a new binlog starts above all that it has listed.
+func (catalog *Catalog) PruneSchemaLog(ctx context.Context) error {
 	entries, _, err := catalog.store.List(ctx, schemaLogPrefix)
 	if err != nil || len(entries) == 0 {
 		return err

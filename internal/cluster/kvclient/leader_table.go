@@ -60,6 +60,7 @@ func (table *leaderTable) listDigests(storeID uint64) []uint64 {
 }
 
 // applyResponses takes the answer of each store, or nil, to a request with the digests of listDigests.
+// It removes their buckets, and may be called again once more stores have answered.
 func (table *leaderTable) applyResponses(storeIDs []uint64, responses []*pb.PollVersionsResponse) {
 	var answeredIDs, changedRangeIDs []uint64
 	haveProcessesChanged := false
@@ -73,6 +74,7 @@ func (table *leaderTable) applyResponses(storeIDs []uint64, responses []*pb.Poll
 		for _, bucket := range response.Buckets {
 			changedRangeIDs = table.replaceBucket(changedRangeIDs, storeID, bucket)
 		}
+		response.Buckets = nil
 	}
 	slices.Sort(answeredIDs)
 	for _, storeID := range table.answeredIDs {

@@ -110,13 +110,15 @@ func BenchmarkIdlePoll(b *testing.B) {
 	const storeCount, rangeCount, changeCount = 300, 400_000, 20
 	table := newLeaderTable()
 	storeIDs, responses := makeFullPoll(table, storeCount, rangeCount)
-	table.applyResponses(storeIDs, responses)
-	for index, response := range responses {
-		if response.Buckets = slices.DeleteFunc(response.Buckets, func(bucket *pb.LeadershipBucket) bool { return len(bucket.Reports) == 0 })[:1]; index >= 3*changeCount {
-			response.Buckets = nil
-		}
+	var changedBuckets []*pb.LeadershipBucket
+	for _, response := range responses[:3*changeCount] {
+		changedBuckets = append(changedBuckets, response.Buckets[slices.IndexFunc(response.Buckets, func(bucket *pb.LeadershipBucket) bool { return len(bucket.Reports) > 0 })])
 	}
+	table.applyResponses(storeIDs, responses)
 	for b.Loop() {
+		for index := range changedBuckets {
+			responses[index].Buckets = changedBuckets[index : index+1]
+		}
 		table.applyResponses(storeIDs, responses)
 		require.Len(b, table.listGaps([]uint32{1}), 2)
 	}

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	versionPollTimeout = 750 * time.Millisecond
+	// A poll waits minPollTimeout for a store that only follows, and maxPollTimeout while some range has no confirmed leader.
+	// Reading such ranges singly wakes them, and needs the same stores unless those have failed.
+	minPollTimeout, maxPollTimeout = 400 * time.Millisecond, 5 * time.Second
 	// The responses of one poll have about maxPollBytes together, within the limits for one store.
 	maxPollBytes                         = 64 << 20
 	minStorePollBytes, maxStorePollBytes = 128 << 10, 8 << 20
@@ -55,13 +57,11 @@ func (reader *VersionReader) ReadVersions(ctx context.Context, storeIDs []uint64
 	if len(keyspaceIDs) == 0 || fromTimestamp >= toTimestamp {
 		return nil
 	}
-	responses := reader.pollStores(ctx, storeIDs, &pb.PollVersionsRequest{
+	responses, gaps := reader.pollStores(ctx, storeIDs, &pb.PollVersionsRequest{
 		KeyspaceIds: keyspaceIDs, FromTimestamp: fromTimestamp, ToTimestamp: toTimestamp,
 		MaxBytes: uint32(min(max(maxPollBytes/max(len(storeIDs), 1), minStorePollBytes), maxStorePollBytes)),
 	})
-	reader.leaders.applyResponses(storeIDs, responses)
 	read, ctx := reader.client.startVersionRead(ctx, fromTimestamp, toTimestamp, onVersions)
-	gaps := reader.leaders.listGaps(keyspaceIDs)
 	var nextKey []byte
 	for _, confirmed := range reader.leaders.listConfirmedPages(storeIDs, responses) {
 		// Two confirmed ranges overlap if one has answered before a split or a merge, and the other after it. Either answer is complete.
@@ -93,33 +93,52 @@ func (read *versionRead) startPage(ctx context.Context, span *pb.Span, page *pb.
 	}
 }
 
-// pollStores returns nil for each store that has not answered.
-func (reader *VersionReader) pollStores(ctx context.Context, storeIDs []uint64, template *pb.PollVersionsRequest) []*pb.PollVersionsResponse {
+// pollStores returns nil for each store that has not answered, and the spans that the others do not cover.
+func (reader *VersionReader) pollStores(ctx context.Context, storeIDs []uint64, template *pb.PollVersionsRequest) (responses []*pb.PollVersionsResponse, gaps []*pb.Span) {
 	client := reader.client
-	responses := make([]*pb.PollVersionsResponse, len(storeIDs))
-	group, _ := concurrency.NewGroup(ctx, client.runtime, broadcastParallelism)
+	ctx, cancel := client.runtime.WithTimeout(ctx, maxPollTimeout)
+	defer cancel()
+	// finished guards arrived and pendingIDs.
+	arrived, finished := make([]*pb.PollVersionsResponse, len(storeIDs)), concurrency.NewCondition(client.runtime)
+	pendingIDs := slices.DeleteFunc(slices.Clone(storeIDs), client.health.isStoreSilent)
+	finished.Lock()
+	defer finished.Unlock()
 	for index, storeID := range storeIDs {
-		if client.IsStoreSuspect(storeID) {
+		if !slices.Contains(pendingIDs, storeID) {
 			continue
 		}
-		request := &pb.KVRequest_PollVersions{PollVersions: &pb.PollVersionsRequest{
-			KeyspaceIds: slices.Clip(template.KeyspaceIds), FromTimestamp: template.FromTimestamp, ToTimestamp: template.ToTimestamp,
-			MaxBytes: template.MaxBytes, BucketDigests: reader.leaders.listDigests(storeID),
-		}}
-		group.Go(func() error {
-			attemptContext, cancel := client.runtime.WithTimeout(ctx, versionPollTimeout)
-			defer cancel()
-			// A rejection is usually brief, and a second attempt costs less than waking all ranges of the store.
-			for range 2 {
-				response, err := client.transport.SendKV(attemptContext, storeID, &pb.KVRequest{Request: request})
-				client.recordAttempt(ctx, storeID, err)
-				if responses[index] = response.GetPolledVersions(); err != nil || responses[index] != nil {
-					break
-				}
+		request := template.CloneVT()
+		request.BucketDigests = reader.leaders.listDigests(storeID)
+		client.runtime.Go(func() {
+			response := client.pollStore(ctx, storeID, request)
+			finished.Lock()
+			defer finished.Unlock()
+			if arrived[index], pendingIDs = response, slices.DeleteFunc(pendingIDs, func(other uint64) bool { return other == storeID }); len(pendingIDs) == 0 {
+				finished.Broadcast()
 			}
-			return nil
 		})
 	}
-	_ = group.Wait()
-	return responses
+	for {
+		waitContext, cancelWait := client.runtime.WithTimeout(ctx, minPollTimeout)
+		_ = finished.WaitUntil(waitContext, func() bool { return len(pendingIDs) == 0 })
+		cancelWait()
+		responses = slices.Clone(arrived)
+		reader.leaders.applyResponses(storeIDs, responses)
+		gaps = reader.leaders.listGaps(template.KeyspaceIds)
+		if len(gaps) == 0 || ctx.Err() != nil || !slices.ContainsFunc(pendingIDs, func(storeID uint64) bool { return !client.health.isStoreSilent(storeID) }) {
+			return responses, gaps
+		}
+	}
+}
+
+// pollStore returns nil after a failure.
+func (client *Client) pollStore(ctx context.Context, storeID uint64, request *pb.PollVersionsRequest) *pb.PollVersionsResponse {
+	// A rejection is usually brief, and a second attempt costs less than waking all ranges of the store.
+	for range 2 {
+		response, err := client.transport.SendKV(ctx, storeID, &pb.KVRequest{Request: &pb.KVRequest_PollVersions{PollVersions: request}})
+		if client.recordAttempt(ctx, storeID, err); err != nil || response.PolledVersions != nil {
+			return response.GetPolledVersions()
+		}
+	}
+	return nil
 }

@@ -49,6 +49,8 @@ type recorder struct {
 	// resolvedTimestamp and schemaRevision are ahead of the head's while nothing is written.
 	resolvedTimestamp uint64
 	schemaRevision    int64
+	// prunedRevision is the schema revision of the last checkpoint.
+	prunedRevision int64
 	// previousTimestamp was issued for the previous interval.
 	previousTimestamp uint64
 	intervalLength    time.Duration
@@ -73,7 +75,11 @@ func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactio
 	if _, isFailure := errors.AsType[*pb.JobFailure](err); isFailure || ctx.Err() != nil {
 		return err
 	}
-	return errors.Join(err, driver.SetWaitReason(ctx, "retrying after an error: "+err.Error()))
+	reason := "retrying after an error: " + err.Error()
+	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_DISK_FULL {
+		reason = "a disk is full. Dropped tables keep their space until the log has recorded the drop, so add space or run `rangefill binlog disable`"
+	}
+	return errors.Join(err, driver.SetWaitReason(ctx, reason))
 }
 
 // recordIntervals never returns nil.
@@ -219,6 +225,10 @@ func (job *recorder) commitCheckpoint(ctx context.Context) error {
 	_, err := queue.CommitUntilKnown(ctx, driver.Runtime, driver.Metadata,
 		[]metakv.Condition{metakv.RequireCreatedAt(driver.Claim.Key, driver.Claim.FencingToken), metakv.RequireModifiedAt(job.settings.Protection.Key, job.settings.Protection.ModRevision)},
 		putProtection(job.settings, head.ResolvedTimestamp), catalog.RetainSchemaChanges(head.SchemaRevision))
+	// Each interval lists the records that remain, which the garbage collector would delete much later.
+	if err == nil && head.SchemaRevision > job.prunedRevision {
+		job.prunedRevision, err = head.SchemaRevision, driver.Catalog.PruneSchemaLog(ctx)
+	}
 	if err != nil {
 		return err
 	}

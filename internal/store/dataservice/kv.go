@@ -73,7 +73,7 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		operation.isBackground, operation.scope = true, makeSweepScope(body.ScanLocks.MaxTimestamp)
 	case *pb.KVRequest_ScanVersions:
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
-			page, err := service.engine.ScanVersions(view, body.ScanVersions, maxVersionPageBytes, service.runtime.GetUptime())
+			page, err := service.engine.ScanVersions(view, body.ScanVersions, service.makeVersionLimits(maxVersionPageBytes, service.runtime.GetUptime()))
 			return &pb.KVResponse{VersionPage: page}, err
 		}
 		operation.isBackground, operation.scope = true, makeVersionScope(body.ScanVersions.ToTimestamp)

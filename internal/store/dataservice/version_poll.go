@@ -20,10 +20,10 @@ import (
 
 const (
 	maxVersionPageBytes = 2 << 20
-	// A poll leaves a range unread if its leader has not applied the read index within pollApplyTimeout, or if its turn comes after
-	// pollTimeout. The client then reads it with requests of its own.
+	// versionScanTimeout ends a page, or all those of a poll. The client reads the rest of each range with requests of its own.
+	versionScanTimeout = 250 * time.Millisecond
+	// A poll also leaves a range unread if its leader has not applied the read index within pollApplyTimeout.
 	pollApplyTimeout  = 50 * time.Millisecond
-	pollTimeout       = 250 * time.Millisecond
 	pollApplyInterval = time.Millisecond
 )
 
@@ -33,6 +33,10 @@ func makeVersionScope(toTimestamp uint64) timestampcache.Scope {
 		toTimestamp = 0
 	}
 	return timestampcache.Scope{Timestamp: toTimestamp, IsSpan: true}
+}
+
+func (service *Service) makeVersionLimits(maxBytes int, startUptime time.Duration) mvcc.VersionLimits {
+	return mvcc.VersionLimits{MaxBytes: maxBytes, GetUptime: service.runtime.GetUptime, EndUptime: startUptime + versionScanTimeout}
 }
 
 // startVersionPoll does not block.
@@ -60,7 +64,7 @@ func (service *Service) pollVersions(ctx context.Context, request *pb.PollVersio
 		Buckets: listChangedBuckets(poll.Replicas, request.BucketDigests, service.config.StoreID), StoreIds: poll.StoreIDs, StartSequences: poll.StartSequences,
 	}
 	leaders := slices.DeleteFunc(poll.Replicas, func(polled replica.PolledReplica) bool { return polled.LeaderStoreID != service.config.StoreID })
-	for remainingBytes := int(request.MaxBytes); len(leaders) > 0; {
+	for limits := service.makeVersionLimits(int(request.MaxBytes), startUptime); len(leaders) > 0; {
 		uptime := service.runtime.GetUptime()
 		isLastPass := uptime-startUptime >= pollApplyTimeout
 		leaders = slices.DeleteFunc(leaders, func(leader replica.PolledReplica) (isDone bool) {
@@ -69,15 +73,16 @@ func (service *Service) pollVersions(ctx context.Context, request *pb.PollVersio
 				return isApplied
 			}
 			page := &pb.VersionPage{RemainingSpan: leader.Descriptor.Span}
-			if isApplied && remainingBytes > 0 && service.runtime.GetUptime()-startUptime < pollTimeout {
+			// The limits spare an idle range that is only new to the poll, since a request of its own would wake it.
+			if isApplied && (limits.MaxBytes > 0 && service.runtime.GetUptime() < limits.EndUptime || !leader.HasVersionAbove(request.FromTimestamp)) {
 				// After an error, the client's own request for the range reports it.
-				if scanned, err := service.scanPolledVersions(leader, request, remainingBytes, uptime); err == nil {
+				if scanned, err := service.scanPolledVersions(leader, request, limits); err == nil {
 					page = scanned
 				}
 			}
 			if sizeBytes := page.SizeVT(); sizeBytes > 0 {
 				page.RangeId = leader.Descriptor.RangeId
-				response.Pages, remainingBytes = append(response.Pages, page), remainingBytes-sizeBytes
+				response.Pages, limits.MaxBytes = append(response.Pages, page), limits.MaxBytes-sizeBytes
 			}
 			return true
 		})
@@ -90,7 +95,7 @@ func (service *Service) pollVersions(ctx context.Context, request *pb.PollVersio
 	return response, nil
 }
 
-func (service *Service) scanPolledVersions(leader replica.PolledReplica, request *pb.PollVersionsRequest, maxBytes int, uptime time.Duration) (*pb.VersionPage, error) {
+func (service *Service) scanPolledVersions(leader replica.PolledReplica, request *pb.PollVersionsRequest, limits mvcc.VersionLimits) (*pb.VersionPage, error) {
 	view, err := leader.OpenView()
 	if err != nil {
 		return nil, err
@@ -98,7 +103,7 @@ func (service *Service) scanPolledVersions(leader replica.PolledReplica, request
 	defer view.Close()
 	return service.engine.ScanVersions(
 		mvcc.View{State: view.State, Reader: view.Reader, FindCommit: service.lockWaits.findCommit, RecentWrites: view.RecentWrites, Index: view.Index},
-		&pb.ScanVersionsRequest{Span: view.State.Range.Span, FromTimestamp: request.FromTimestamp, ToTimestamp: request.ToTimestamp}, maxBytes, uptime)
+		&pb.ScanVersionsRequest{Span: view.State.Range.Span, FromTimestamp: request.FromTimestamp, ToTimestamp: request.ToTimestamp}, limits)
 }
 
 // listChangedBuckets returns the buckets whose digest, a sum of the hashes of their reports, differs from knownDigests.

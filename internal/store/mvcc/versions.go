@@ -22,16 +22,24 @@ const (
 	versionOverheadBytes = 32
 )
 
-// ScanVersions returns the first versions of a span, in about maxBytes. Rejections are *pb.Error values.
+// VersionLimits end a page, once it has at least one key.
+type VersionLimits struct {
+	MaxBytes int
+	// The row before a version may be in base, so a page can take a read of the disk for each key. It ends at EndUptime.
+	GetUptime func() time.Duration
+	EndUptime time.Duration
+}
+
+// ScanVersions returns the first versions of a span. Rejections are *pb.Error values.
 // It ignores the range's minimum read timestamp, since a forced commit can only have missed index entries.
-func (engine *Engine) ScanVersions(view View, request *pb.ScanVersionsRequest, maxBytes int, uptime time.Duration) (_ *pb.VersionPage, err error) {
+func (engine *Engine) ScanVersions(view View, request *pb.ScanVersionsRequest, limits VersionLimits) (_ *pb.VersionPage, err error) {
 	if rejection := rangestate.CheckSpan(view.State, request.Span); rejection != nil {
 		return nil, rejection
 	}
 	if rejection := rangestate.CheckTimestamp(view.State, request.FromTimestamp); rejection != nil {
 		return nil, rejection
 	}
-	selection, isLogged, err := selectRecentKeys(view, request, uptime)
+	selection, isLogged, err := selectRecentKeys(view, request, limits.GetUptime())
 	page := &pb.VersionPage{}
 	if err == nil && !isLogged {
 		selection.Keys, page.RemainingSpan, err = searchChangedKeys(view, request)
@@ -43,14 +51,14 @@ func (engine *Engine) ScanVersions(view View, request *pb.ScanVersionsRequest, m
 	if err != nil {
 		return nil, err
 	}
-	scan := &versionScan{view: view, request: request, cursor: cursor, base: engine.makeSegmentCursors(projection{}), page: page, remainingBytes: maxBytes}
+	scan := &versionScan{view: view, request: request, cursor: cursor, base: engine.makeSegmentCursors(projection{}), page: page, remainingBytes: limits.MaxBytes}
 	defer func() {
 		scan.base.close()
 		err = errors.Join(err, cursor.close())
 	}()
 	var newestTimestamps []uint64
-	for _, key := range selection.Keys {
-		isFull := scan.remainingBytes <= 0 || len(page.Locks) == maxLockCount
+	for index, key := range selection.Keys {
+		isFull := index > 0 && (scan.remainingBytes <= 0 || len(page.Locks) == maxLockCount || limits.GetUptime() >= limits.EndUptime)
 		if !isFull {
 			newestTimestamps = append(newestTimestamps, scan.seekKey(key))
 			if err := scan.readVersions(key); err != nil {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
@@ -15,7 +16,7 @@ import (
 // readAllVersions follows the pages as a client does.
 func (machine *modelMachine) readAllVersions(t *rapid.T, view View, request *pb.ScanVersionsRequest, maxBytes int) (versions []*pb.RowVersion, locks []*pb.Lock) {
 	for request = request.CloneVT(); !request.Span.IsEmpty(); {
-		page, err := machine.store.engine.ScanVersions(view, request, maxBytes, 0)
+		page, err := machine.store.engine.ScanVersions(view, request, VersionLimits{MaxBytes: maxBytes, GetUptime: func() time.Duration { return 0 }, EndUptime: time.Duration(rapid.IntRange(0, 1).Draw(t, "end_uptime"))})
 		require.NoError(t, err)
 		versions, locks, request.Span = append(versions, page.Versions...), append(locks, page.Locks...), page.RemainingSpan
 		if page.RemainingTimestamp != 0 {
@@ -70,6 +71,6 @@ func TestVersionsMatchReference(t *testing.T) {
 func TestScanVersionsRejectsCollectedInterval(t *testing.T) {
 	state := makeState()
 	state.SafePoint = 10
-	_, err := NewEngine(nil).ScanVersions(View{State: state}, &pb.ScanVersionsRequest{Span: state.Range.Span, FromTimestamp: 9, ToTimestamp: 20}, 1, 0)
+	_, err := NewEngine(nil).ScanVersions(View{State: state}, &pb.ScanVersionsRequest{Span: state.Range.Span, FromTimestamp: 9, ToTimestamp: 20}, VersionLimits{})
 	require.Equal(t, pb.ErrorCode_ERROR_CODE_BELOW_SAFE_POINT, pb.GetErrorCode(err))
 }

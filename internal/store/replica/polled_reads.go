@@ -79,6 +79,11 @@ func (polled PolledReplica) IsUnchanged(fromTimestamp uint64, uptime time.Durati
 	return applied.State.Range.Epoch == polled.Descriptor.Epoch && applied.Freeze == nil && polled.replica.RecentWrites.IsUnchanged(applied.Index, fromTimestamp, uptime)
 }
 
+// HasVersionAbove is a hint.
+func (polled PolledReplica) HasVersionAbove(timestamp uint64) bool {
+	return polled.replica.GetPublishedState().State.DeltaStatistics.GetNewestUncollectedTimestamp() > timestamp
+}
+
 // OpenView returns a view that is linearizable once a quorum has confirmed the leadership. It requires IsApplied.
 func (polled PolledReplica) OpenView() (*View, error) {
 	read := makeRead(&pb.RangeHeader{Epoch: polled.Descriptor.Epoch}, ReadFromLeader, timestampcache.Scope{})
