@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
 	"rangefill/internal/jobs/binlogrecord"
@@ -76,6 +77,7 @@ func printBinlogStatus(command *cobra.Command, client *admin.Client, _ []string)
 	if err != nil {
 		return err
 	}
+	client.AddBinlogSize(command.Context(), status)
 	err = printReport(command, status, func(output io.Writer) {
 		if printRow(output, "State", status.FormatSummary()); status.State == admin.BinlogDisabled {
 			return
@@ -89,6 +91,9 @@ func printBinlogStatus(command *cobra.Command, client *admin.Client, _ []string)
 			printRow(output, "Purged GTIDs", cmp.Or(status.PurgedGTIDs, "none"))
 			printRow(output, "First file", status.FirstFile)
 			printRow(output, "Position", fmt.Sprintf("%s:%d", status.File, status.Position))
+		}
+		if status.SizeBytes > 0 {
+			printRow(output, "Size", humanize.Bytes(status.SizeBytes)+" per replica")
 		}
 	})
 	if err == nil && status.State == admin.BinlogFailed {

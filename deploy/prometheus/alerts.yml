@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: An index build has been paused for an hour and still holds its disk space.
 
+      - alert: RangefillBinlogBehind
+        expr: max(rangefill_cluster_binlog_lag_seconds) > 60 or max(rangefill_cluster_binlog_is_failed) > 0
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The binlog has failed or is over a minute behind. `rangefill binlog status` names the reason.
+
       - alert: RangefillForegroundSlowDuringBuild
         # Set the threshold, in seconds, to 1.5 times your usual p99.
         expr: |

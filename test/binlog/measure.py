@@ -1,11 +1,12 @@
 #!/usr/bin/env python3
 """Measures the binlog on a new local cluster, and prints one line per result.
 
-bulk:    records and serves rows that 16 sessions insert, 1,000 per statement.
-backlog: records the single-row transactions that a paused job has missed.
+bulk:    times the recording and the serving of a backlog of transactions with 1,000 rows each.
+small:   does the same for transactions of one row.
 traffic: compares the application's latency with the binlog off and on, alternately, and samples the lag.
 idle:    compares the CPU time and the awake replicas of an idle cluster with many ranges.
-largest: reports the worker's memory for one transaction of about 1 GB.
+largest: reports the worker's memory for one transaction of 850 MB. It needs 8 GB of disk space.
+faults:  reports the greatest lag after a fault of each role.
 """
 
 import argparse
@@ -15,6 +16,7 @@ import json
 import os
 import pathlib
 import re
+import signal
 import subprocess
 import tempfile
 import time
@@ -80,47 +82,68 @@ class Cluster:
         return time.monotonic() - start_time
 
 
-def measure_bulk(cluster: Cluster, options: argparse.Namespace) -> None:
-    session_count, statement_rows = 16, 1000
-    statement_count = options.rows // session_count // statement_rows
-    row_count = statement_count * session_count * statement_rows
-    cluster.run("workload", "init", "--rows", str(statement_rows))
-    cluster.run("sql", script="".join(f"CREATE TABLE shop.copy_{session} LIKE shop.orders;" for session in range(session_count)))
-    cluster.run("binlog", "enable")
-
-    def insert_rows(session: int) -> None:
-        statements = (
-            f"INSERT INTO shop.copy_{session} SELECT id + {index * statement_rows}, customer_id, created_at, amount_cents, status FROM shop.orders;"
-            for index in range(statement_count)
-        )
-        cluster.run("sql", script="\n".join(statements))
-
-    def insert_and_record() -> None:
-        with concurrent.futures.ThreadPoolExecutor(session_count) as executor:
-            list(executor.map(insert_rows, range(session_count)))
-        cluster.wait_for_rows(row_count)
-
-    start_time, start_cpu = time.monotonic(), cluster.get_cpu_seconds("worker")
-    _, lags = cluster.sample_lag(insert_and_record)
-    rate, cpu_seconds = row_count / (time.monotonic() - start_time), cluster.get_cpu_seconds("worker") - start_cpu
-    print(f"recorded_rows_per_second={rate:.0f} {lags} worker_cpu_microseconds_per_row={cpu_seconds / row_count * 1e6:.1f}")
-    print(f"served_rows_per_second={row_count / cluster.time_serving(options.mysqlbinlog):.0f}")
-
-
-def measure_backlog(cluster: Cluster, options: argparse.Namespace) -> None:
-    cluster.run("workload", "init", "--rows", str(options.rows))
+def measure_backlog(cluster: Cluster, options: argparse.Namespace, write_rows: Callable[[], Any]) -> None:
     job_id = str(cluster.run_for_json("binlog", "enable")["job_id"])
     cluster.run("job", "pause", job_id)
-    cluster.run("workload", "run", "--rate", str(options.rate), "--read-share", "0", "--duration", options.duration)
+    write_rows()
     start_cpu = {role: cluster.get_cpu_seconds(role) for role in ("worker", "store")}
     cluster.run("job", "resume", job_id)
     start_time = time.monotonic()
     while not 0 < cluster.sum_metric("worker", "rangefill_binlog_lag_seconds") < 0.5:
-        time.sleep(0.02)
-    seconds, count = time.monotonic() - start_time, cluster.sum_metric("worker", "rangefill_binlog_transactions_total")
-    costs = " ".join(f"{role}_cpu_microseconds={(cluster.get_cpu_seconds(role) - start) / count * 1e6:.1f}" for role, start in start_cpu.items())
-    print(f"transaction_count={count:.0f} recorded_per_second={count / seconds:.0f} {costs}")
-    print(f"served_per_second={count / cluster.time_serving(options.mysqlbinlog):.0f}")
+        time.sleep(0.05)
+    seconds, row_count = time.monotonic() - start_time, cluster.sum_metric("worker", "rangefill_binlog_rows_total")
+    costs = " ".join(f"{role}_cpu_microseconds={(cluster.get_cpu_seconds(role) - start) / row_count * 1e6:.1f}" for role, start in start_cpu.items())
+    status = cluster.run_for_json("binlog", "status")
+    print(f"row_count={row_count:.0f} recorded_per_second={row_count / seconds:.0f} {costs} stored_bytes_per_row={status['size_bytes'] / row_count:.0f}")
+    start_seconds = cluster.get_cpu_seconds("gateway")
+    seconds = cluster.time_serving(options.mysqlbinlog)
+    print(f"served_per_second={row_count / seconds:.0f} gateway_cpu_microseconds={(cluster.get_cpu_seconds('gateway') - start_seconds) / row_count * 1e6:.1f}")
+
+
+def measure_bulk(cluster: Cluster, options: argparse.Namespace) -> None:
+    session_count, statement_rows = 16, 1000
+    cluster.run("workload", "init", "--rows", str(statement_rows))
+    cluster.run("sql", script="".join(f"CREATE TABLE shop.copy_{session} LIKE shop.orders;" for session in range(session_count)))
+
+    def insert_rows(session: int) -> None:
+        offsets = range(0, options.rows // session_count, statement_rows)
+        statements = (f"INSERT INTO shop.copy_{session} SELECT id + {offset}, customer_id, created_at, amount_cents, status FROM shop.orders;" for offset in offsets)
+        cluster.run("sql", script="\n".join(statements))
+
+    with concurrent.futures.ThreadPoolExecutor(session_count) as executor:
+        measure_backlog(cluster, options, lambda: list(executor.map(insert_rows, range(session_count))))
+
+
+def measure_small(cluster: Cluster, options: argparse.Namespace) -> None:
+    cluster.run("workload", "init", "--rows", str(options.rows))
+    measure_backlog(cluster, options, lambda: cluster.run("workload", "run", "--rate", str(options.rate), "--read-share", "0", "--duration", options.duration))
+
+
+def measure_faults(cluster: Cluster, options: argparse.Namespace) -> None:
+    cluster.run("cluster", "add-node", "--role", "worker")
+    cluster.run("workload", "init", "--rows", str(options.rows), "--ranges", str(options.ranges))
+    cluster.run("binlog", "enable")
+    targets: dict[str, Callable[[Any], bool]] = {
+        "none": lambda _: False,
+        "store": lambda node: node["name"] == "store-1",
+        "owner": lambda node: node["is_owner"],
+        "meta leader": lambda node: node["is_meta_leader"],
+    }
+    for fault in (signal.SIGKILL, signal.SIGSTOP):
+        for description, is_target in targets.items():
+            pids = [node["pid"] for node in cluster.run_for_json("cluster", "status")["nodes"] if is_target(node)]
+            with concurrent.futures.ThreadPoolExecutor() as executor:
+                traffic, lags = executor.submit(cluster.run, "workload", "run", "--rate", str(options.rate), "--duration", options.duration), []
+                time.sleep(1)
+                for pid in pids:
+                    os.kill(pid, fault)
+                while not traffic.done():
+                    lags.append(cluster.run_for_json("binlog", "status")["lag_seconds"])
+                    time.sleep(0.1)
+            print(f"{fault.name} {description}: max_lag_seconds={max(lags):.1f} last_lag_seconds={lags[-1]:.1f}", flush=True)
+            for pid in pids if fault == signal.SIGSTOP else []:
+                os.kill(pid, signal.SIGCONT)
+            cluster.run("cluster", "start")
 
 
 def measure_traffic(cluster: Cluster, options: argparse.Namespace) -> None:
@@ -163,7 +186,7 @@ def measure_largest(cluster: Cluster, options: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    methods = {"bulk": measure_bulk, "backlog": measure_backlog, "traffic": measure_traffic, "idle": measure_idle, "largest": measure_largest}
+    methods = {"bulk": measure_bulk, "small": measure_small, "traffic": measure_traffic, "idle": measure_idle, "largest": measure_largest, "faults": measure_faults}
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("binary")
     parser.add_argument("method", choices=methods)

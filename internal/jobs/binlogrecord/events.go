@@ -15,6 +15,7 @@ import (
 
 	"rangefill/internal/cluster/mysqlevent"
 	"rangefill/internal/encoding/keys"
+	"rangefill/internal/jobs/owner"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -102,7 +103,13 @@ func (job *recorder) appendCommits(ctx context.Context, endTimestamp uint64) err
 	}
 	sorter := &versionSorter{memoryBytes: job.SortMemoryBytes}
 	defer sorter.close()
-	if err := job.versions.ReadVersions(ctx, storeIDs, job.tables.listKeyspaceIDs(), job.resolvedTimestamp, endTimestamp, sorter.addVersions); err != nil {
+	if err := job.versions.ReadVersions(ctx, storeIDs, job.tables.listKeyspaceIDs(), job.resolvedTimestamp, endTimestamp, func(versions []*pb.RowVersion) error {
+		if sorter.totalBytes > maxIntervalBytes && job.intervalLength > minIntervalLength {
+			// A burst has followed a quiet part of the backlog. The next attempt starts with short intervals.
+			return fmt.Errorf("%w: an interval of %s has more than %d bytes", owner.ErrConflict, job.intervalLength, uint64(maxIntervalBytes))
+		}
+		return sorter.addVersions(versions)
+	}); err != nil {
 		return err
 	}
 	job.resolvedTimestamp, job.intervalBytes, job.rowCount = endTimestamp, job.intervalBytes+sorter.totalBytes, job.rowCount+sorter.totalCount

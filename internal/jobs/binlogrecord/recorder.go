@@ -34,8 +34,10 @@ const (
 	// Each costs a pass over the delta of the changed ranges, so they are as long as the temporary files allow.
 	minIntervalLength, maxIntervalLength = 2 * time.Second, 24 * time.Hour
 	targetIntervalBytes                  = 1 << 30
-	defaultSortMemoryBytes               = 64 << 20
-	defaultMaxBulkBytes                  = 1 << 30
+	// maxIntervalBytes bounds those files, unless an interval of minIntervalLength exceeds it.
+	maxIntervalBytes       = 3 * targetIntervalBytes
+	defaultSortMemoryBytes = 64 << 20
+	defaultMaxBulkBytes    = 1 << 30
 )
 
 // recorder is JOB_STEP_RECORD, until the first error.
@@ -72,7 +74,7 @@ func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactio
 		// The next attempt finds the schema change that has dropped it, so the engine must not fail the job.
 		return fmt.Errorf("%w: %s", owner.ErrConflict, err.Error())
 	}
-	if _, isFailure := errors.AsType[*pb.JobFailure](err); isFailure || ctx.Err() != nil {
+	if _, isFailure := errors.AsType[*pb.JobFailure](err); isFailure || ctx.Err() != nil || errors.Is(err, owner.ErrConflict) {
 		return err
 	}
 	reason := "retrying after an error: " + err.Error()

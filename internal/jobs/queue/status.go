@@ -67,6 +67,11 @@ func (status *JobStatus) IsFinished() bool {
 	return status.State == "public" || status.State == "succeeded" || status.State == "rolled_back"
 }
 
+// IsBinlog reports whether the job records the binlog.
+func (status *JobStatus) IsBinlog() bool {
+	return status.Kind == FormatJobKind(pb.JobKind_JOB_KIND_BINLOG)
+}
+
 // SubtaskStatus is the report of one subtask. Its keys are hexadecimal and may be truncated.
 type SubtaskStatus struct {
 	ID uint64 `json:"id"`
@@ -111,7 +116,7 @@ var routineKinds = []string{
 func (client *Client) ListStatuses(ctx context.Context) ([]*JobStatus, error) {
 	statuses, err := client.ListAllStatuses(ctx)
 	return slices.DeleteFunc(statuses, func(status *JobStatus) bool {
-		return status.IsFinished() && slices.Contains(routineKinds, status.Kind) || status.Kind == FormatJobKind(pb.JobKind_JOB_KIND_BINLOG)
+		return status.IsFinished() && slices.Contains(routineKinds, status.Kind) || status.IsBinlog()
 	}), err
 }
 

@@ -46,6 +46,10 @@ type BinlogStatus struct {
 	FirstFile     string `json:"first_file"`
 	File          string `json:"file"`
 	Position      uint64 `json:"position"`
+	// SizeBytes estimates one replica of the log. Only AddBinlogSize sets it.
+	SizeBytes uint64 `json:"size_bytes,omitempty"`
+
+	keyspaceID uint32
 }
 
 // FormatSummary returns the state, the lag and the problem in one line.
@@ -71,7 +75,7 @@ func (client *Client) GetBinlogStatus(ctx context.Context) (*BinlogStatus, error
 	}
 	options := settings.Options
 	status := &BinlogStatus{
-		State: BinlogFailed, Problem: settings.Failure, JobID: settings.JobId, SourceUUID: uuid.UUID(settings.SourceUuid).String(),
+		State: BinlogFailed, Problem: settings.Failure, JobID: settings.JobId, keyspaceID: settings.KeyspaceId, SourceUUID: uuid.UUID(settings.SourceUuid).String(),
 		RetentionSeconds: options.RetentionSeconds, MaxLagSeconds: options.MaxLagSeconds, Tables: append([]string{}, options.TablePatterns...),
 	}
 	if settings.Failure == "" {
@@ -88,6 +92,19 @@ func (client *Client) GetBinlogStatus(ctx context.Context) (*BinlogStatus, error
 		status.LagSeconds = max(keys.GetWallTime(timestamp).Sub(keys.GetWallTime(resolvedTimestamp)).Seconds(), 0)
 	}
 	return status, err
+}
+
+// AddBinlogSize completes a result of GetBinlogStatus, unless the stores do not answer.
+func (client *Client) AddBinlogSize(ctx context.Context, status *BinlogStatus) {
+	const sampledRangeCount = 64
+	if status.File == "" {
+		return
+	}
+	ctx, cancel := context.WithTimeout(ctx, binlogHeadTimeout)
+	defer cancel()
+	if estimate, err := client.getKV().EstimateSize(ctx, keys.MakeKeyspaceSpan(status.keyspaceID), sampledRangeCount); err == nil {
+		status.SizeBytes = estimate.SizeBytes
+	}
 }
 
 func (client *Client) addBinlogJob(ctx context.Context, status *BinlogStatus, settings binlog.Settings) error {

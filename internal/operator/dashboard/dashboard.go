@@ -17,6 +17,7 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -188,6 +189,8 @@ func (dashboard *Dashboard) readState(ctx context.Context) (state clusterState) 
 	}
 	state.status = *status
 	if state.jobs, state.err = dashboard.client.Jobs.ListAllStatuses(ctx); state.err == nil {
+		// The status describes the binlog, whose job has no progress and no end.
+		state.jobs = slices.DeleteFunc(state.jobs, (*queue.JobStatus).IsBinlog)
 		state.events, state.err = events.ListEvents(ctx, dashboard.client.Meta.KV)
 	}
 	return state

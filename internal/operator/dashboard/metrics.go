@@ -1,10 +1,13 @@
 package dashboard
 
 import (
+	"cmp"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
 )
 
 // These gauges describe the whole cluster as of the last refresh, so all gateways that export them report the same values.
@@ -24,6 +27,10 @@ var (
 	committedRowCount = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "rangefill_cluster_build_committed_rows", Help: "Rows in committed checkpoints, summed over the phases of all unfinished builds.",
 	})
+	binlogLagSeconds = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "rangefill_cluster_binlog_lag_seconds", Help: "The age of the newest time up to which the binlog is complete, also while its job does not run. 0 without a binlog.",
+	})
+	isBinlogFailed = promauto.NewGauge(prometheus.GaugeOpts{Name: "rangefill_cluster_binlog_is_failed", Help: "1 if the binlog is enabled and has failed."})
 )
 
 // setMetricsExported hides the gauges of a gateway that does not refresh them.
@@ -68,4 +75,9 @@ func updateMetrics(view *view) {
 		jobCount.WithLabelValues(state).Set(count)
 	}
 	committedRowCount.Set(float64(rowCount))
+	binlog := cmp.Or(view.Binlog, &admin.BinlogStatus{})
+	binlogLagSeconds.Set(binlog.LagSeconds)
+	if isBinlogFailed.Set(0); binlog.State == admin.BinlogFailed {
+		isBinlogFailed.Set(1)
+	}
 }

@@ -4,6 +4,8 @@
 #   verify, drop                       index verify; DROP INDEX
 #   churn:RATE                         range changes per second from now on
 #   sleep:SECONDS, sql:STATEMENT       neither is recorded
+#   binlog:enable, binlog:disable      rangefill binlog
+#   lag:SECONDS                        write the binlog's lag to binlog-lags, in the background
 #   faults:ROUND                       the five faults, during the next action. ROUND counts from 0, and selects other stores each time.
 #   profile:NAME                       CPU profiles of some machines, during the next action
 # The other machines take part in the last two. They read the starting time from a table, which machine 0 writes.
@@ -39,6 +41,16 @@ read_start() {
 	start_seconds=$(rangefill sql -e "SELECT unix_seconds FROM measurement.starts WHERE action = '$1'" 2>/dev/null | tail -n +2) && [[ -n $start_seconds ]] || { sleep 1 && return 1; }
 }
 
+# sample_binlog_lag SECONDS prints Unix milliseconds and the lag in seconds.
+sample_binlog_lag() {
+	local end_seconds=$((EPOCHSECONDS + $1)) lag_seconds
+	while ((EPOCHSECONDS < end_seconds)); do
+		lag_seconds=$(rangefill binlog status --json | awk '/"lag_seconds"/ { print $2 + 0 }')
+		echo "$(get_unix_milliseconds) $lag_seconds"
+		sleep 0.2
+	done
+}
+
 perform_action() {
 	local argument=${1#*:}
 	case $1 in
@@ -55,6 +67,8 @@ perform_action() {
 		[[ $argument == 0 ]] || start_process churn rangefill churn --rate "$argument"
 		;;
 	sleep:*) sleep "$argument" ;;
+	binlog:*) rangefill binlog "$argument" ;;
+	lag:*) sample_binlog_lag "$argument" >>"$OUTPUT_DIRECTORY/binlog-lags" 2>&1 </dev/null & ;;
 	sql:*) rangefill sql -e "$argument" ;;
 	faults:* | profile:*) announce_start "$1" ;;
 	*) echo "unknown action=$1" >&2 && return 2 ;;
