@@ -140,6 +140,8 @@ it was written; [docs/](../docs/) describes the current product.
 - [verification-job](verification-job.md): a sketch that fits in a checkpoint, and who holds the snapshot; replaces the buckets of the entry above.
 - [backups](backups.md): extents, increments by digest, and the publication of a restore.
 - [protected-timestamps](protected-timestamps.md): safe points per keyspace, delayed deletion and the catalog's history, for backups and `AS OF`.
+- [version-reads](version-reads.md): the versions between two timestamps, without waking idle ranges.
+- [binlog-recording](binlog-recording.md): the job, the log's storage, the order of schema changes, and how a log ends.
 - [review-of-changes-and-backups](review-of-changes-and-backups.md): an independent check of table changes, backups and disk confirmations, and why a forced commit fails a backup.
 - [import-job](import-job.md): dividing CSV files among workers, uploads, and the safety of the publication.
 - [job-engine](job-engine.md): separating claims and checkpoints from the index build, and sorting rows with values.

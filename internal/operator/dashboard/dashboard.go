@@ -17,7 +17,6 @@ import (
 	"net/http"
 	"slices"
 	"strconv"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
