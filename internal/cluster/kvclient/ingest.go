@@ -21,10 +21,10 @@ const (
 	sealTimeout   = 5 * time.Second
 	// maxUploadsPerStore limits the concurrent PutFile calls of one IngestFiles call.
 	maxUploadsPerStore = 8
-	// A replica outside the quorum gets stragglerWaitFactor times the quorum's time to finish staging, and at least minStragglerWait.
-	// After that, it must fetch the whole file from the leader. See journal/workers-beside-stores.md.
-	stragglerWaitFactor = 4
-	minStragglerWait    = 500 * time.Millisecond
+	// A replica outside the quorum gets stragglerWaitFactor times the quorum's time to finish staging, within these bounds.
+	// After that, it must fetch the whole file from the leader, and the seal waits for that. See journal/workers-beside-stores.md.
+	stragglerWaitFactor                = 16
+	minStragglerWait, maxStragglerWait = 500 * time.Millisecond, 10 * time.Second
 )
 
 // IngestOptions identifies the writer of an ingest.
@@ -277,7 +277,7 @@ func (ingest *fileIngest) stageBatch(ctx, uploadContext context.Context, batch B
 			return convertFileError(err)
 		}
 	}
-	stragglerContext, cancel := runtime.WithTimeout(ctx, min(max(stragglerWaitFactor*runtime.Now().Sub(startTime), minStragglerWait), ingestTimeout))
+	stragglerContext, cancel := runtime.WithTimeout(ctx, min(max(stragglerWaitFactor*runtime.Now().Sub(startTime), minStragglerWait), maxStragglerWait))
 	defer cancel()
 	for _, staged := range stagedPieces {
 		_ = ingest.condition.WaitUntil(stragglerContext, staged.isFinished)

@@ -2,6 +2,7 @@ package pipeline
 
 import (
 	"context"
+	"math"
 	"slices"
 	"time"
 
@@ -23,7 +24,7 @@ func hasTraffic(stores []*pb.StoreStatus) bool {
 func electLeaders(ctx context.Context, driver *owner.Driver, keyspaceIDs []uint32) {
 	ctx, cancel := driver.Runtime.WithTimeout(ctx, electionWaitTimeout)
 	defer cancel()
-	operation := kvclient.RangeOperation{HandleBatch: func(ctx context.Context, batch kvclient.Batch) error {
+	operation := kvclient.RangeOperation{Parallelism: math.MaxInt, HandleBatch: func(ctx context.Context, batch kvclient.Batch) error {
 		_, _ = driver.KV.ChecksumRanges(ctx, batch.StoreID, &pb.ChecksumRangesRequest{Spans: batch.MakeRangeSpans()})
 		return nil
 	}}

@@ -65,7 +65,7 @@ func (writer *stripeWriter) startUpload(stripe sortrun.Stripe) {
 	if stripeIndex := stripe.FirstPartition / writer.stripeLength; writer.stripeCount > 1 {
 		upload.part.FileName, upload.monitor = fmt.Sprintf("%s-%d", writer.name, stripeIndex), writer.monitor
 		if stripe.RowCount*uint64(writer.stripeCount) <= maxStripeShareFactor*uint64(task.buffers.builder.Len()) {
-			upload.placement.ReadGroup = runcopies.StoreGroup{Index: stripeIndex, Count: writer.stripeCount}
+			upload.placement.ReadGroup, upload.placement.IsHostSlow = runcopies.StoreGroup{Index: stripeIndex, Count: writer.stripeCount}, task.IsHostSlow
 		}
 	}
 	upload.placement.Seed, upload.placement.Rotation = upload.part.FileName, writer.rotation

@@ -62,6 +62,9 @@ func (subtask *Subtask) setRecord(record *pb.Subtask, modRevision int64) {
 	subtask.Kind, subtask.isDone = record.Kind, record.Span != nil && record.IsDone()
 }
 
+// IsDone is Record.IsDone.
+func (subtask Subtask) IsDone() bool { return subtask.isDone }
+
 // IsPending reports whether the subtask is neither done nor claimed.
 func (subtask Subtask) IsPending() bool { return subtask.FencingToken == 0 && !subtask.isDone }
 

@@ -46,6 +46,8 @@ type Placement struct {
 	ReadGroup StoreGroup
 	// Consecutive values of Rotation select the equally good stores of ReadGroup in turn, which is more even than Seed.
 	Rotation uint64
+	// IsHostSlow, if set, removes stores from ReadGroup.
+	IsHostSlow func(host string) bool
 	// LocalHost, if set, is preferred for one copy, which then crosses no network.
 	LocalHost string
 }
@@ -77,7 +79,7 @@ func (placement Placement) ChooseStores(stores []*pb.StoreStatus, holders []uint
 			if slices.Contains(zones, store.Zone) {
 				penalty += sameZonePenalty
 			}
-			if prefersGroup && !isGroupMember[store.StoreId] || !prefersGroup && host != placement.LocalHost {
+			if isInGroup := isGroupMember[store.StoreId] && (placement.IsHostSlow == nil || !placement.IsHostSlow(host)); prefersGroup && !isInGroup || !prefersGroup && host != placement.LocalHost {
 				penalty += unpreferredPenalty
 			}
 			if len(ties) == 0 || penalty < bestPenalty {

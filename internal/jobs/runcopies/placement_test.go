@@ -60,3 +60,13 @@ func TestConsecutiveRunsUseEachStoreOfAGroupOnce(t *testing.T) {
 	}
 	require.Len(t, storeIDs, 8)
 }
+
+func TestSlowHostGetsNoReadCopy(t *testing.T) {
+	stores := makeStores(6, 1)
+	for rotation := range uint64(len(stores)) {
+		placement := Placement{
+			ReadGroup: StoreGroup{Count: 2}, Rotation: rotation, IsSuspect: func(uint64) bool { return false }, IsHostSlow: func(host string) bool { return host == "host-1" },
+		}
+		require.NotEqual(t, "host-1", stores[placement.ChooseStores(stores, nil, 2)[0]].Store.GetHost())
+	}
+}

@@ -41,8 +41,9 @@ type clusterLoad struct {
 	claimsByWorker map[string]int
 	// onlyPlan is queue.State.GetOnlyPlan.
 	onlyPlan *pb.JobPlan
-	// claimLimits holds, by name, the slots that slow workers use near the end of a phase.
+	// claimLimits holds, by name, the slots that slow workers use. slowHosts is immutable.
 	claimLimits map[string]int
+	slowHosts   map[string]bool
 	// jobs holds the running jobs, oldest first.
 	jobs []*jobLoad
 }
@@ -113,7 +114,7 @@ func (worker *worker) updateLoad(state *queue.State) {
 		load.claimCount += current.claimCount
 		load.jobs = append(load.jobs, current)
 	}
-	load.claimLimits = load.limitSlowWorkers()
+	load.limitSlowWorkers()
 	worker.load = load
 	for kind, limiter := range worker.limiters {
 		limiter.setShare(worker.Runtime.Now(), load.rowLimit, ownClaimCounts[kind], claimCounts[kind])

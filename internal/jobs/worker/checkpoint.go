@@ -129,7 +129,7 @@ func (task *Execution) commitSubtask(ctx context.Context, shouldRelease bool, wo
 		next.WriteId = worker.Runtime.Uint64()
 		operations := slices.Clone(work.Operations)
 		if next.IsDone() {
-			next.PreferredWorker, next.FinishingWorker = "", worker.Registration.Name
+			next.PreferredWorker, next.FinishingWorker, next.IsFinishedBesideStore = "", worker.Registration.Name, task.SharedHost != ""
 		}
 		if isReleased = shouldRelease || next.IsDone(); isReleased {
 			next.Worker = ""

@@ -51,6 +51,7 @@ type Execution struct {
 	// SharedHost is the worker's host if that had a live store when the claim started, and other stores had other hosts.
 	SharedHost  string
 	workerCount int
+	slowHosts   map[string]bool
 	// Subtask is the last committed record, written at modRevision.
 	Subtask     *pb.Subtask
 	modRevision int64
@@ -135,6 +136,7 @@ func (task *Execution) readTopology(ctx context.Context) {
 	stores, _ := task.Stores.ListStores(ctx)
 	task.Mirror.Lock()
 	workers := task.worker.load.workers
+	task.slowHosts = task.worker.load.slowHosts
 	task.Mirror.Unlock()
 	topology, host := locality.NewTopology(stores, workers), task.Registration.Host
 	if task.workerCount = len(workers); topology.IsSharedHost(host) {

@@ -16,12 +16,12 @@ import (
 
 // countFirstClaims returns the claims that an idle worker-0 requests. Each of 10 workers with 8 slots has finished one
 // subtask, and that of worker-0 took slowness times as long as the others.
-func countFirstClaims(t *testing.T, slowness, pendingCount uint64) (claimCount int) {
+func countFirstClaims(t *testing.T, slowness, pendingCount uint64, isBesideStores bool) (claimCount int) {
 	const workerCount, slotCount = 10, 8
 	store := metakvtest.NewMemory(concurrency.System)
 	operations := queue.MakeJobOperations(&pb.Job{Id: 1, State: pb.JobState_JOB_STATE_RUNNING, SubtaskCount: workerCount + pendingCount})
 	for index := range workerCount + pendingCount {
-		subtask := &pb.Subtask{Id: index + 1, Span: &pb.Span{EndKey: []byte("z")}, PreferredWorker: "worker-0"}
+		subtask := &pb.Subtask{Id: index + 1, Span: &pb.Span{EndKey: []byte("z")}, PreferredWorker: "worker-0", IsFinishedBesideStore: isBesideStores}
 		if name := fmt.Sprint("worker-", index); index < workerCount {
 			operations = append(operations, metakv.Put(queue.MakeWorkerKey(name), queue.Encode(&pb.WorkerRegistration{Name: name, SlotCount: slotCount})))
 			subtask.NextKey, subtask.FinishingWorker, subtask.LastCheckpointRowCount, subtask.LastCheckpointMicroseconds = subtask.Span.EndKey, name, 1, 1
@@ -48,8 +48,13 @@ func countFirstClaims(t *testing.T, slowness, pendingCount uint64) (claimCount i
 }
 
 func TestSlowWorkerClaimsLessNearTheEndOfAPhase(t *testing.T) {
-	require.Equal(t, 8, countFirstClaims(t, 1, 10), "an ordinary worker")
-	require.Equal(t, 8, countFirstClaims(t, 6, 400), "a slow worker, with five rounds left")
-	require.Equal(t, 3, countFirstClaims(t, 6, 10), "a slow worker, in the last round")
-	require.Equal(t, 1, countFirstClaims(t, 1000, 10), "a very slow worker")
+	require.Equal(t, 8, countFirstClaims(t, 1, 10, false), "an ordinary worker")
+	require.Equal(t, 8, countFirstClaims(t, 4, 400, false), "a slow worker, with five rounds left")
+	require.Equal(t, 3, countFirstClaims(t, 4, 10, false), "a slow worker, in the last round")
+	require.Equal(t, 1, countFirstClaims(t, 1000, 10, false), "a very slow worker")
+}
+
+func TestSlowWorkerBesideStoresAlwaysClaimsLess(t *testing.T) {
+	require.Equal(t, 8, countFirstClaims(t, 1, 400, true))
+	require.Equal(t, 2, countFirstClaims(t, 2, 400, true))
 }

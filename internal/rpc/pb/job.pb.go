@@ -1417,8 +1417,10 @@ type Subtask struct {
 	PreferredWorker string `protobuf:"bytes,61,opt,name=preferred_worker,json=preferredWorker,proto3" json:"preferred_worker,omitempty"`
 	// The worker that committed the last checkpoint of a subtask that is done. Only for speed.
 	FinishingWorker string `protobuf:"bytes,62,opt,name=finishing_worker,json=finishingWorker,proto3" json:"finishing_worker,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// That worker shared its host with a store.
+	IsFinishedBesideStore bool `protobuf:"varint,63,opt,name=is_finished_beside_store,json=isFinishedBesideStore,proto3" json:"is_finished_beside_store,omitempty"`
+	unknownFields         protoimpl.UnknownFields
+	sizeCache             protoimpl.SizeCache
 }
 
 func (x *Subtask) Reset() {
@@ -1610,6 +1612,13 @@ func (x *Subtask) GetFinishingWorker() string {
 		return x.FinishingWorker
 	}
 	return ""
+}
+
+func (x *Subtask) GetIsFinishedBesideStore() bool {
+	if x != nil {
+		return x.IsFinishedBesideStore
+	}
+	return false
 }
 
 // RunPart is a run file (package sortrun) with the partitions [first_partition, end_partition).
@@ -1970,7 +1979,7 @@ const file_job_proto_rawDesc = "" +
 	"\x10switch_timestamp\x18G \x01(\x04R\x0fswitchTimestamp\x121\n" +
 	"\x14validation_timestamp\x18H \x01(\x04R\x13validationTimestamp\x12-\n" +
 	"\x12readable_timestamp\x18I \x01(\x04R\x11readableTimestampB\t\n" +
-	"\adetails\"\x90\b\n" +
+	"\adetails\"\xc9\b\n" +
 	"\aSubtask\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\x04R\x02id\x12*\n" +
 	"\x04kind\x18\x02 \x01(\x0e2\x16.rangefill.SubtaskKindR\x04kind\x12#\n" +
@@ -1996,7 +2005,8 @@ const file_job_proto_rawDesc = "" +
 	"\x0frevoked_workers\x18\x15 \x03(\tR\x0erevokedWorkers\x12<\n" +
 	"\rimport_result\x18\x1e \x01(\v2\x17.rangefill.ImportResultR\fimportResult\x12)\n" +
 	"\x10preferred_worker\x18= \x01(\tR\x0fpreferredWorker\x12)\n" +
-	"\x10finishing_worker\x18> \x01(\tR\x0ffinishingWorkerJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
+	"\x10finishing_worker\x18> \x01(\tR\x0ffinishingWorker\x127\n" +
+	"\x18is_finished_beside_store\x18? \x01(\bR\x15isFinishedBesideStoreJ\x04\b\b\x10\tJ\x04\b\t\x10\n" +
 	"\"\xfe\x01\n" +
 	"\aRunPart\x12\x1b\n" +
 	"\tfile_name\x18\x01 \x01(\tR\bfileName\x12\x1b\n" +

@@ -340,6 +340,7 @@ func (m *Subtask) CloneVT() *Subtask {
 	r.ImportResult = m.ImportResult.CloneVT()
 	r.PreferredWorker = m.PreferredWorker
 	r.FinishingWorker = m.FinishingWorker
+	r.IsFinishedBesideStore = m.IsFinishedBesideStore
 	if rhs := m.NextKey; rhs != nil {
 		tmpBytes := make([]byte, len(rhs))
 		copy(tmpBytes, rhs)
@@ -1122,6 +1123,9 @@ func (this *Subtask) EqualVT(that *Subtask) bool {
 		return false
 	}
 	if this.FinishingWorker != that.FinishingWorker {
+		return false
+	}
+	if this.IsFinishedBesideStore != that.IsFinishedBesideStore {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -2156,6 +2160,18 @@ func (m *Subtask) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
 	}
+	if m.IsFinishedBesideStore {
+		i--
+		if m.IsFinishedBesideStore {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x3
+		i--
+		dAtA[i] = 0xf8
+	}
 	if len(m.FinishingWorker) > 0 {
 		i -= len(m.FinishingWorker)
 		copy(dAtA[i:], m.FinishingWorker)
@@ -3054,6 +3070,9 @@ func (m *Subtask) SizeVT() (n int) {
 	l = len(m.FinishingWorker)
 	if l > 0 {
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
+	}
+	if m.IsFinishedBesideStore {
+		n += 3
 	}
 	n += len(m.unknownFields)
 	return n
@@ -5921,6 +5940,26 @@ func (m *Subtask) UnmarshalVT(dAtA []byte) error {
 			}
 			m.FinishingWorker = string(dAtA[iNdEx:postIndex])
 			iNdEx = postIndex
+		case 63:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsFinishedBesideStore", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsFinishedBesideStore = bool(v != 0)
 		default:
 			iNdEx = preIndex
 			skippy, err := protohelpers.Skip(dAtA[iNdEx:])
