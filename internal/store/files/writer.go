@@ -179,18 +179,30 @@ func (writer *Writer) flushBuffer() error {
 		clear(data[len(writer.buffer):])
 	}
 	writer.resetBuffer()
+	if !writer.isDirect {
+		return writer.writeBuffered(data)
+	}
 	defer writer.releaseUnwrittenBytes(uint64(len(data)))
 	return writer.disk.RunRequest(bulklimit.Write, len(data), func() error {
 		startUptime := writer.store.runtime.GetUptime()
 		_, err := writer.file.Write(data)
-		if err == nil && writer.isDirect {
+		if err == nil {
 			writer.store.recordDirectWrite(len(data), writer.store.runtime.GetUptime()-startUptime)
-		} else if err == nil && len(data) == cap(data) {
-			// Start writeback, so that dirty pages do not accumulate.
-			if _, err = writer.file.SyncTo(int64(writer.writtenBytes)); err == nil && writer.disk.IsLimited() {
-				// A second call waits for the writeback, which is then the only request in flight.
-				_, err = writer.file.SyncTo(int64(writer.writtenBytes))
-			}
+		}
+		return err
+	})
+}
+
+// writeBuffered also starts the writeback, so that dirty pages do not accumulate.
+func (writer *Writer) writeBuffered(data []byte) error {
+	if err := writer.writeToPageCache(data); err != nil || len(data) < cap(data) && !writer.disk.IsLimited() {
+		return err
+	}
+	return writer.disk.RunRequest(bulklimit.Write, len(data), func() error {
+		_, err := writer.file.SyncTo(int64(writer.writtenBytes))
+		if err == nil && writer.disk.IsLimited() {
+			// A second call waits for the writeback, which is then the only request in flight.
+			_, err = writer.file.SyncTo(int64(writer.writtenBytes))
 		}
 		return err
 	})
