@@ -25,9 +25,17 @@ func listOfferedProtocols(protocol string) []string {
 // LimitBulkConnections passes the bytes of the Bulk and upload connections that the pool dials from now on through link.
 func (pool *Pool) LimitBulkConnections(link *bulklimit.LinkLimit) { pool.link.Store(link) }
 
+// GetLinkLimit returns the limit of LimitBulkConnections, or nil. pool may be nil.
+func (pool *Pool) GetLinkLimit() *bulklimit.LinkLimit {
+	if pool == nil {
+		return nil
+	}
+	return pool.link.Load()
+}
+
 // bulkSocket passes the ciphertext of one connection through the limit of the machine's link.
 type bulkSocket struct {
-	// link is nil in a process without limits, and socket for a relayed connection.
+	// link is nil in a process without limits and for a connection within one machine. socket is nil for a relayed connection.
 	link   *bulklimit.LinkLimit
 	socket *tcpSocket
 	// maxWindowBytes applies without traffic. windowBytes belongs to the reader, and is the value that was last set.
@@ -37,6 +45,9 @@ type bulkSocket struct {
 // markAsBulk must precede the connection's use.
 func (connection *SecureConn) markAsBulk(link *bulklimit.LinkLimit, maxWindowBytes int) {
 	socket, _ := connection.socket.(*tcpSocket)
+	if name := FindLinkName(connection.LocalAddr().String()); name != "" && name == FindLinkName(connection.RemoteAddr().String()) {
+		link = nil
+	}
 	bulk := &bulkSocket{link: link, socket: socket, maxWindowBytes: maxWindowBytes}
 	socket.limitUnsentBytes(maxUnsentBytes)
 	bulk.resizeWindow()
@@ -74,6 +85,7 @@ func (bulk *bulkSocket) writeInUnits(data []byte, write func([]byte) (int, error
 	// The margin keeps the overhead of TLS records from causing a second write.
 	for unit := range slices.Chunk(data, bulk.link.GetUnitBytes()*17/16) {
 		bulk.link.WaitForTransfer(bulklimit.Outbound, len(unit))
+		bulk.link.WaitForWindow(bulk.socket, len(unit))
 		count, err := write(unit)
 		if writtenBytes += count; err != nil {
 			return writtenBytes, err

@@ -31,3 +31,13 @@ func (socket *tcpSocket) setReceiveWindow(sizeBytes int) {
 		}
 	})
 }
+
+// GetUnacknowledgedBytes implements bulklimit.Socket.
+func (socket *tcpSocket) GetUnacknowledgedBytes() (sizeBytes int) {
+	socket.controlSocket(func(descriptor int) {
+		queuedBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQ)
+		unsentBytes, _ := unix.IoctlGetUint32(descriptor, unix.SIOCOUTQNSD)
+		sizeBytes = max(int(queuedBytes)-int(unsentBytes), 0)
+	})
+	return sizeBytes
+}

@@ -5,3 +5,6 @@ package rpc
 func (*tcpSocket) limitUnsentBytes(int) {}
 
 func (*tcpSocket) setReceiveWindow(int) {}
+
+// GetUnacknowledgedBytes implements bulklimit.Socket.
+func (*tcpSocket) GetUnacknowledgedBytes() int { return 0 }

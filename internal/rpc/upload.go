@@ -31,7 +31,7 @@ const (
 
 const (
 	// A peer that is slow, distant or only reachable through a relay is left to gRPC.
-	uploadDialTimeout = 50 * time.Millisecond
+	uploadDialTimeout = 150 * time.Millisecond
 	// An idle connection is closed before its peer can have restarted.
 	uploadIdleTimeout = 500 * time.Millisecond
 	// uploadReadTimeout releases the upload of a paused or vanished client.

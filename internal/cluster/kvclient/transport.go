@@ -182,6 +182,12 @@ var fileResponsePool = sync.Pool{New: func() any { return new(pb.ReadFilesRespon
 func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error,
 ) error {
+	transfer := transport.Pool.GetLinkLimit().StartInboundTransfer()
+	defer transfer.Finish()
+	// gRPC receives a stream's data before it is read, so only the request can wait.
+	if err := transfer.WaitForCredit(ctx, 0); err != nil {
+		return err
+	}
 	response := fileResponsePool.Get().(*pb.ReadFilesResponse)
 	defer fileResponsePool.Put(response)
 	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, func() *pb.ReadFilesResponse {

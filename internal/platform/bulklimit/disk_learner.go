@@ -56,7 +56,7 @@ func (learner *diskLearner) reserve(now time.Duration, sizeBytes int) (delay tim
 func (learner *diskLearner) isStalled(request diskRequest, idleDuration time.Duration) bool {
 	duration := request.endTime - request.startTime
 	delay := duration - stallFactor*learner.medianDuration
-	if learner.medianDuration == 0 || delay < minShortStallDuration || duration < idleDuration*3/2 {
+	if learner.medianDuration == 0 || delay < minShortStallDuration || duration < max(idleDuration*3/2, learner.estimate.getToleratedDelay(request.endTime)) {
 		return false
 	}
 	// A rate slightly above a throttle's causes a short stall in each of its periods.
@@ -78,7 +78,7 @@ func (learner *diskLearner) recordRequest(request diskRequest, idleDuration time
 		learner.window = learner.window[1:]
 	}
 	if learner.window = append(learner.window, request); isStalled {
-		learner.bytesPerSecond = learner.estimate.lowerLimit(learner.bytesPerSecond, learner.computePeakRate(), request.startTime, request.endTime)
+		learner.bytesPerSecond = learner.estimate.lowerLimit(learner.bytesPerSecond, learner.computePeakRate(), request.endTime-request.startTime, request.startTime, request.endTime)
 		learner.window = nil
 		saturationCounts.WithLabelValues(learner.label).Inc()
 	}

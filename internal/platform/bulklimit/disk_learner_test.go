@@ -16,15 +16,15 @@ const throttlePeriod = 100 * time.Millisecond
 type diskModel struct {
 	limits                              *Limits
 	bytesPerSecond, operationsPerSecond float64
-	// otherStall is a delay with another cause, which a request meets once per second.
-	otherStall                    time.Duration
-	periodEndTime, otherStallTime time.Time
-	usedShare                     float64
-	stallDuration                 time.Duration
+	// otherStall is a delay with another cause, which a request meets once per otherStallInterval.
+	otherStall, otherStallInterval time.Duration
+	periodEndTime, otherStallTime  time.Time
+	usedShare                      float64
+	stallDuration                  time.Duration
 }
 
 func (model *diskModel) runRequest(sizeBytes int) {
-	if time.Since(model.otherStallTime) >= time.Second {
+	if time.Since(model.otherStallTime) >= model.otherStallInterval {
 		time.Sleep(model.otherStall)
 		model.otherStallTime = time.Now()
 	}
@@ -92,8 +92,10 @@ func TestStallsWithOtherCausesHardlyLowerTheDiskLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := newDiskModel(10e9, 1e6)
 		calmBytesPerSecond, _, _ := model.measure(5*time.Second, MaxDiskRequestBytes)
-		model.otherStall = 30 * time.Millisecond
-		bytesPerSecond, _, _ := model.measure(30*time.Second, MaxDiskRequestBytes)
-		require.Greater(t, bytesPerSecond, 0.7*calmBytesPerSecond)
+		model.otherStall = 15 * time.Millisecond
+		for _, model.otherStallInterval = range []time.Duration{3 * time.Second, time.Second, 100 * time.Millisecond} {
+			bytesPerSecond, _, _ := model.measure(40*time.Second, MaxDiskRequestBytes)
+			require.Greater(t, bytesPerSecond, 0.75*calmBytesPerSecond, "stall_interval=%v", model.otherStallInterval)
+		}
 	})
 }

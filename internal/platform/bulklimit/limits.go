@@ -44,7 +44,7 @@ func New(machine *Machine) *Limits {
 	}
 	limits.Cores = NewSlotLimit(machine.runtime)
 	limits.Cores.meter = &limits.meters[Cores]
-	limits.Disk, limits.Link = newDiskLimit(limits), &LinkLimit{limits: limits, state: machine.link}
+	limits.Disk, limits.Link = newDiskLimit(limits), newLinkLimit(limits)
 	limits.SetSettings(ParseSettings(nil))
 	return limits
 }

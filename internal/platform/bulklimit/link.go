@@ -18,6 +18,8 @@ const (
 	minDelayedBytes = 4 << 10
 	// assumedLinkBytesPerSecond sizes the receive windows of a link whose capacity is unknown.
 	assumedLinkBytesPerSecond = 128e6
+	// A faster link needs several connections to fill it.
+	maxWindowBytesPerSecond = 2 * assumedLinkBytesPerSecond
 	// pausePollInterval is how often a transfer checks whether a pause has ended early.
 	pausePollInterval = 2 * time.Millisecond
 )
@@ -56,11 +58,19 @@ type directionState struct {
 // LinkLimit paces all bulk connections of a machine to a rate below the link's capacity, so that no queue forms before it.
 //
 // A sender waits before it writes. A receiver waits before it reads, and keeps a small socket buffer, so that TCP's
-// receive window grants the sender credit at the same rate. A credit is charged when it is granted and never returned,
-// so a dead or paused peer withholds nothing from the others. It is safe for concurrent use.
+// receive window opens at the same rate. It also bounds the bytes in flight (link_window.go). It is safe for concurrent use.
 type LinkLimit struct {
-	limits *Limits
-	state  *linkState
+	limits     *Limits
+	state      *linkState
+	credits    *SlotLimit
+	sendWindow sendWindow
+}
+
+func newLinkLimit(limits *Limits) *LinkLimit {
+	runtime := limits.machine.runtime
+	link := &LinkLimit{limits: limits, state: limits.machine.link, credits: NewSlotLimit(runtime), sendWindow: sendWindow{mutex: concurrency.NewMutex(runtime)}}
+	link.credits.MaxWait, link.credits.meter = maxCreditWait, &limits.meters[InboundLink]
+	return link
 }
 
 func (link *LinkLimit) hasTraffic(now time.Duration) bool {
@@ -80,13 +90,16 @@ func (link *LinkLimit) GetUnitBytes() int {
 	return MaxLinkUnitBytes
 }
 
-// GetWindowBytes returns the credit that one inbound connection may have outstanding, which is about the
-// bandwidth-delay product. It is 0 without traffic.
-func (link *LinkLimit) GetWindowBytes() int {
+// GetWindowBytes returns the receive window of one connection, which is about the bandwidth-delay product.
+// It is 0 without traffic.
+func (link *LinkLimit) GetWindowBytes() int { return link.computeWindowBytes(Inbound) }
+
+func (link *LinkLimit) computeWindowBytes(direction Direction) int {
 	if !link.hasTraffic(link.limits.machine.getTime()) {
 		return 0
 	}
-	return int(cmp.Or(link.getRate(Inbound), assumedLinkBytesPerSecond) * (time.Duration(link.state.roundTrip.Load()) + linkUnitDuration).Seconds())
+	rate := min(cmp.Or(link.getRate(direction), assumedLinkBytesPerSecond), maxWindowBytesPerSecond)
+	return int(rate * (time.Duration(link.state.roundTrip.Load()) + linkUnitDuration).Seconds())
 }
 
 // WaitForTransfer charges sizeBytes that the caller is about to write or has just read, and waits until the limit admits them.

@@ -19,7 +19,7 @@ const (
 	// A queue that outlasts maxPauseDuration does not consist of bulk data.
 	maxPauseDuration = 250 * time.Millisecond
 	// baseProbeCount is the number of probes without bulk data whose median is a peer's base round trip.
-	baseProbeCount = 9
+	baseProbeCount = 21
 	learnerTimeout = time.Second
 )
 
@@ -69,6 +69,8 @@ func (counters linkCounters) computeRatesSince(start linkCounters) (rates [direc
 // ProbePath holds the base round trip to one peer. The zero value is ready to use.
 type ProbePath struct {
 	baseRoundTrips []time.Duration
+	// base is their median, and jitter the distance from there to their 90th percentile.
+	base, jitter time.Duration
 	// lastProbe is the last one without a delay, which is so recent that the drift of the clocks does not matter.
 	lastProbe Probe
 }
@@ -82,10 +84,9 @@ type Probe struct {
 
 func (path *ProbePath) addBaseRoundTrip(roundTrip time.Duration) {
 	path.baseRoundTrips = append(path.baseRoundTrips[max(len(path.baseRoundTrips)+1-baseProbeCount, 0):], roundTrip)
-}
-
-func (path *ProbePath) getBaseRoundTrip() time.Duration {
-	return slices.Sorted(slices.Values(path.baseRoundTrips))[(len(path.baseRoundTrips)-1)/2]
+	sorted := slices.Sorted(slices.Values(path.baseRoundTrips))
+	path.base = sorted[(len(sorted)-1)/2]
+	path.jitter = sorted[(len(sorted)-1)*9/10] - path.base
 }
 
 // NewLearner returns a learner that does nothing until Advance.
@@ -171,13 +172,14 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 	counters, isPaused := learner.readCounters(), learner.pauseStartTime != 0
 	// Late in a pause, the delay is one that bulk data has not caused.
 	isIdle := !isPaused && !learner.hasBulkData(counters) || isPaused && counters.time-probe.RoundTrip-learner.pauseStartTime >= maxPauseDuration/2
-	if isIdle || len(path.baseRoundTrips) == 0 || probe.RoundTrip < path.getBaseRoundTrip()/2 {
+	if isIdle || len(path.baseRoundTrips) == 0 || probe.RoundTrip < path.base/4 {
 		path.addBaseRoundTrip(probe.RoundTrip)
-		learner.link.state.roundTrip.Store(int64(path.getBaseRoundTrip()))
+		learner.link.state.roundTrip.Store(int64(path.base))
 	}
-	base := path.getBaseRoundTrip()
+	base, jitter := path.base, path.jitter
 	delay := probe.RoundTrip - base
-	isDelayed := delay > base/2+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond
+	isDelayed := delay > max(base/2+2*jitter+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond,
+		learner.estimates[Inbound].getToleratedDelay(counters.time), learner.estimates[Outbound].getToleratedDelay(counters.time))
 	switch {
 	case isIdle || !isDelayed:
 		if isPaused && !isIdle {
@@ -209,7 +211,7 @@ func (learner *LinkLearner) lowerLimits(counters linkCounters, roundTrip time.Du
 			capacity = max(capacity, min(learner.recentRates[index-1][direction], learner.recentRates[index][direction]))
 		}
 		limit := &learner.link.state.directions[direction].learnedBytesPerSecond
-		limit.Store(int64(learner.estimates[direction].lowerLimit(float64(limit.Load()), capacity, learner.queue.start.time, counters.time)))
+		limit.Store(int64(learner.estimates[direction].lowerLimit(float64(limit.Load()), capacity, learner.queue.lastDelay, learner.queue.start.time, counters.time)))
 		saturationCounts.WithLabelValues((InboundLink + Resource(direction)).String()).Inc()
 	}
 	learner.interval, learner.recentRates, learner.pauseStartTime, learner.isBusy = counters, nil, 0, true

@@ -130,6 +130,9 @@ func TestDelaysWithOtherCausesDoNotLowerTheLinkLimit(t *testing.T) {
 	for name, getOtherDelay := range map[string]func(peerIndex int) time.Duration{
 		"paused peer": func(peerIndex int) time.Duration { return []time.Duration{0, 0, time.Hour}[peerIndex] },
 		"slow peers":  func(peerIndex int) time.Duration { return time.Duration(peerIndex) * 20 * time.Millisecond },
+		"stolen cores": func(int) time.Duration {
+			return time.Duration(time.Now().UnixMilli()/70*7919%13) * 2 * time.Millisecond
+		},
 		"longer path": func(int) time.Duration { return 10 * time.Millisecond },
 		"stalls": func(int) time.Duration {
 			return max(80*time.Millisecond-time.Duration(time.Now().UnixNano())%(300*time.Millisecond), 0)

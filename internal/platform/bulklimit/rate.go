@@ -43,6 +43,10 @@ const (
 	minBytesPerSecond       = 1 << 20
 	// A resource that is full again within maxRelapseDelay has less capacity than estimated.
 	maxRelapseDelay = 150 * time.Millisecond
+	// A limit is futile after more than maxFutileCount delays below it, each within futileInterval of the last.
+	maxFutileCount    = 3
+	futileInterval    = 5 * time.Second
+	toleranceDuration = 30 * time.Second
 )
 
 // capacityEstimate derives a limit from the rates at which a resource was full. A limit of 0 is none.
@@ -54,13 +58,42 @@ type capacityEstimate struct {
 	doublingCount float64
 	// confirmationCount is how often in a row the resource was full at about the estimate.
 	confirmationCount int
+	// futileCount is how often the resource seemed full although the limit was well below the estimate, last at futileTime.
+	futileCount             int
+	futileTime, futileDelay time.Duration
+	// Delays up to toleratedDelay have another cause until toleranceEndTime.
+	toleratedDelay, toleranceEndTime time.Duration
 }
 
-// lowerLimit returns the limit after the resource was full from startTime until now, at fullBytesPerSecond.
+func (estimate *capacityEstimate) getToleratedDelay(now time.Duration) time.Duration {
+	if now >= estimate.toleranceEndTime {
+		return 0
+	}
+	return estimate.toleratedDelay
+}
+
+// isLimitFutile records a delay under limit. It reports whether such delays keep occurring whatever the limit.
+func (estimate *capacityEstimate) isLimitFutile(limit float64, delay, now time.Duration) bool {
+	if limit == 0 || estimate.isBeingTested(limit) {
+		return false
+	}
+	if now-estimate.futileTime > futileInterval {
+		estimate.futileCount, estimate.futileDelay = 0, 0
+	}
+	estimate.futileCount, estimate.futileTime, estimate.futileDelay = estimate.futileCount+1, now, max(estimate.futileDelay, delay)
+	return estimate.futileCount > maxFutileCount
+}
+
+// lowerLimit returns the limit after the resource caused delay and was full from startTime until now, at fullBytesPerSecond.
 //
 // A stall with another cause can make that rate too low. So the estimate is the greatest such rate, unless the
-// resource was full again as soon as the limit that followed from it applied.
-func (estimate *capacityEstimate) lowerLimit(limit, fullBytesPerSecond float64, startTime, now time.Duration) float64 {
+// resource was full again as soon as the limit that followed from it applied. If lower limits do not end the delays,
+// the limit is removed.
+func (estimate *capacityEstimate) lowerLimit(limit, fullBytesPerSecond float64, delay, startTime, now time.Duration) float64 {
+	if estimate.isLimitFutile(limit, delay, now) {
+		*estimate = capacityEstimate{lowerTime: now, toleratedDelay: 2 * estimate.futileDelay, toleranceEndTime: now + toleranceDuration}
+		return 0
+	}
 	if limit > 0 {
 		fullBytesPerSecond = min(fullBytesPerSecond, limit)
 	}

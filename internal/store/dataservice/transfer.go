@@ -83,10 +83,17 @@ func (service *Service) receiveFile(ctx context.Context, receiveRequest func(rpc
 	if pooledData := request.Data; isInPlace {
 		defer func() { request.Data = pooledData }()
 	}
-	peers := service.startForwarding(ctx, request)
+	peers, transfer := service.startForwarding(ctx, request), service.config.Limits.Link.StartInboundTransfer()
+	defer transfer.Finish()
+	receivedSize := uint64(0)
 	for err == nil {
 		peers.sendData(request.Data)
 		if err := appendData(request.Data); err != nil {
+			return err
+		}
+		if receivedSize += uint64(len(request.Data)); receivedSize >= request.File.SizeBytes || request.SourceStoreId != 0 {
+			transfer.Finish()
+		} else if err := transfer.WaitForCredit(ctx, len(request.Data)); err != nil {
 			return err
 		}
 		if request.Data = request.Data[:0]; isInPlace {
