@@ -26,6 +26,9 @@ const (
 	unresponsiveTimeout = 3 * time.Second
 	// problemTimeout outlasts the problems that end once the other nodes have started.
 	problemTimeout = 15 * time.Second
+	// In a cluster of minHeadStartNodeCount nodes, the others start once a meta node is ready, or after metaHeadStart.
+	minHeadStartNodeCount = 32
+	metaHeadStart         = 5 * time.Second
 )
 
 // ErrNeedsOperator means that a node waits for another node or for an operator's command.
@@ -110,8 +113,16 @@ func (cluster *Cluster) waitForResponseOrExit(ctx context.Context, name string) 
 // It fails with ErrNeedsOperator also for a node that was already running. A node that finds itself removed leaves the manifest.
 func (cluster *Cluster) StartAll(ctx context.Context) error {
 	group, groupContext := errgroup.WithContext(ctx)
+	// Until meta serves, the retries of hundreds of nodes would take the host's cores from it.
+	headStart, endHeadStart := context.WithTimeout(groupContext, metaHeadStart)
+	defer endHeadStart()
 	for _, member := range cluster.GetNodes() {
 		group.Go(func() error {
+			if member.Role == node.RoleMeta {
+				defer endHeadStart()
+			} else if len(cluster.GetNodes()) >= minHeadStartNodeCount {
+				<-headStart.Done()
+			}
 			if err := cluster.waitForResponseOrExit(groupContext, member.Name); err != nil {
 				return err
 			}
