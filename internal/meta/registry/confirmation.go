@@ -184,7 +184,19 @@ func (registry *Registry) PersistPosition(ctx context.Context, revision int64) (
 		registry.requestPosition()
 	}
 	persistedRevision = registry.requestedPosition.GetRevision()
-	return persistedRevision, registry.waitForSyncs(ctx, func() bool { return registry.isPersisted(persistedRevision) })
+	isPersisted := func() bool { return registry.isPersisted(persistedRevision) }
+	if isPersisted() {
+		return persistedRevision, nil
+	}
+	// Every gateway asks after a schema change, and each sync wakes the waiters, which then visit all stores. So only one waits for those.
+	registry.condition.Unlock()
+	err = registry.persistWaiterMutex.LockUnlessCanceled(ctx)
+	registry.condition.Lock()
+	if err != nil {
+		return 0, err
+	}
+	defer registry.persistWaiterMutex.Unlock()
+	return persistedRevision, registry.waitForSyncs(ctx, isPersisted)
 }
 
 // waitForSyncs requires condition.

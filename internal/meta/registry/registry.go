@@ -182,6 +182,8 @@ type Registry struct {
 	isPositionRequested concurrency.Event
 	// hasPersistProgress is set when the result of isPersisted or proposeVoters may have changed.
 	hasPersistProgress concurrency.Event
+	// persistWaiterMutex is acquired before condition.
+	persistWaiterMutex concurrency.Mutex
 	// Liveness has been checked without a gap from observationStartTime to lastCheckTime.
 	observationStartTime, lastCheckTime time.Time
 	// unprovedMarks does not change after Load.
@@ -199,7 +201,7 @@ func Load(ctx context.Context, config Config) (*Registry, error) {
 	registry := &Registry{
 		ctx: ctx, config: config, logger: config.Logger, writer: writer, condition: concurrency.NewCondition(config.Runtime),
 		stores: map[uint64]*storeState{}, sequences: map[uint64]uint64{}, refusals: map[string]refusedRequest{},
-		writeMutex: concurrency.NewMutex(config.Runtime), isListChanged: config.Runtime.NewEvent(),
+		writeMutex: concurrency.NewMutex(config.Runtime), persistWaiterMutex: concurrency.NewMutex(config.Runtime), isListChanged: config.Runtime.NewEvent(),
 		isPositionRequested: config.Runtime.NewEvent(), hasPersistProgress: config.Runtime.NewEvent(),
 		// A random start keeps the versions of different leaders apart.
 		version: config.Runtime.Uint64() >> 1,
