@@ -22,8 +22,8 @@ r while a commit at c < r is in flight. A later read without a timestamp would m
 the earlier transaction would then see it, which contradicts real time. Every read that reaches a
 client therefore keeps its timestamp, and a duplicate-key error counts as a read.
 
-A follower's read carries no timestamp to the leader. It makes the leader take a new low-water mark instead, so
-the commits of about one oracle round trip take two phases. Only bulk scans use followers.
+A follower's read at first carried no timestamp to the leader, which took a new low-water mark instead. That
+[flooded the oracle](control-traffic.md) during a scan, and was changed. Only bulk scans use followers.
 
 ## Measurements
 

@@ -18,3 +18,5 @@ replace the timestamp, because nodes cache them in blocks.
 **Cost.** Ten bytes per descriptor, one timestamp per split, and one probe of every live store after a start without a proof. Ranges of 3bddb47 behave as before.
 
 **Test.** `TestOnlyProvedRestartServesNewRangeBesideDeadStore`.
+
+**Later.** Among more than 32 stores, only those that already exchange messages with the store are [probed](../control-traffic.md#the-inventory). A range with any other member needs the recovery.

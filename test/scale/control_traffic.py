@@ -17,9 +17,9 @@ import time
 from collections.abc import Callable
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1] / "knownbugs"))
-from claims_support import list_node_records, read_metrics  # noqa: E402
-from harness import require_condition, start_thread  # noqa: E402
-from reproduction import META_NAMES, FaultCluster  # noqa: E402
+from claims_support import list_node_records, read_metrics
+from harness import require_condition, start_thread
+from reproduction import META_NAMES, FaultCluster
 
 STEP_TIMEOUT_SECONDS, IDLE_SECONDS, MIN_PRINTED_BYTES, META_PRIORITY = 240, 10, 50_000, -15
 store_count, worker_count, gateway_count = [*map(int, sys.argv[2:]), 1, 1][:3]
