@@ -15,7 +15,7 @@ func TestEmptyKeyspacesGetAnEncodingThatSupportsTheirExpression(t *testing.T) {
 		column, err := rowcodec.DescribeColumn("name", types.TinyText, false)
 		require.NoError(t, err)
 		for expression, expectedEncoding := range map[string]pb.KeyEncoding{
-			"LOWER(name)":                       pb.CurrentKeyEncoding,
+			"LOWER(name)":                       pb.KeyEncoding_KEY_ENCODING_V3,
 			"name COLLATE utf8mb4_hungarian_ci": pb.KeyEncoding_KEY_ENCODING_V1,
 		} {
 			original, err := fixture.UpdateTable(fixture.ctx, fixture.orders.TableId, func(next *pb.Table) error {

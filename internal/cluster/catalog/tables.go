@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strings"
 
+	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/cluster/txn"
@@ -380,6 +381,9 @@ func (catalog *Catalog) withEmptyKeyspaces(ctx context.Context, definition *pb.T
 		_ = session.Close(closeContext)
 	}()
 	table := CopyWithCurrentEncodings(definition)
+	if err := catalog.UpgradeIndexEncodings(ctx, table.Indexes...); err != nil {
+		return Table{}, err
+	}
 	if table.KeyspaceId, err = catalog.cluster.CreateKeyspace(ctx, session.GetLease(), keys.AddShardBoundaries(nil, table.ShardCount), true); err != nil {
 		return Table{}, err
 	}
@@ -402,10 +406,21 @@ func CopyWithCurrentEncodings(definition *pb.Table) *pb.Table {
 	return table
 }
 
+// UpgradeIndexEncodings gives indexes, which have no entries yet, the shortest entries that the cluster's version allows.
+func (catalog *Catalog) UpgradeIndexEncodings(ctx context.Context, indexes ...*pb.Index) error {
+	isEnabled, err := catalog.IsFeatureEnabled(ctx, clusterversion.PackedCase)
+	for _, index := range indexes {
+		if isEnabled && index.Encoding == pb.KeyEncoding_KEY_ENCODING_V2 {
+			index.Encoding = pb.KeyEncoding_KEY_ENCODING_V3
+		}
+	}
+	return err
+}
+
 // chooseEncoding returns the current key encoding, unless that does not support an expression of the index.
 func chooseEncoding(table *pb.Table, index *pb.Index) pb.KeyEncoding {
 	upgraded := index.CloneVT()
-	upgraded.Encoding = pb.CurrentKeyEncoding
+	upgraded.Encoding = max(index.Encoding, pb.CurrentKeyEncoding)
 	if _, err := rowcodec.NewIndexEncoder(table, upgraded); err != nil {
 		return index.Encoding
 	}

@@ -50,6 +50,9 @@ var DeferredIngestSubtasks = Feature{Name: "a scan that precedes the ingest subt
 // CoarseRuns covers the partitions_per_slice of pb.JobPlan and pb.RunPart.
 var CoarseRuns = Feature{Name: "a run with coarse slices", MinVersion: 6}
 
+// PackedCase is pb.KeyEncoding_KEY_ENCODING_V3.
+var PackedCase = Feature{Name: "an index entry with case bits", MinVersion: 8}
+
 // GroupFields is the opposite of segment.Writer.OmitsGroupFields.
 var GroupFields = Feature{Name: "a segment file whose long columns can be scanned one by one", MinVersion: 8}
 

@@ -26,6 +26,8 @@ type KeyFormat struct {
 	// ShardCount is 0 unless the keyspace is sharded.
 	ShardCount uint32
 	IsUnique   bool
+	// PacksCase is set from KEY_ENCODING_V3 on.
+	PacksCase bool
 	// Parts are the declared ones.
 	Parts []*Part
 	// Table is nil unless the keys are index entries.
@@ -74,25 +76,22 @@ func (keyspace *Keyspace) AppendPrefix(destination []byte) []byte {
 func (keyspace *Keyspace) AppendKey(destination []byte, partFields [][]byte, rowKey []byte) []byte {
 	start := len(destination)
 	destination = keyspace.AppendPrefix(destination)
-	var originalBuffer [4][]byte
-	originals := originalBuffer[:0]
+	// Bit i is set if the weights of part i are known to decode to its field.
+	var decodableParts uint64
 	for partIndex, part := range keyspace.Parts {
 		var isDecodable bool
 		if destination, isDecodable = part.appendField(destination, partFields[partIndex]); isDecodable {
-			originals = append(originals, nil)
-		} else if part.weights != nil && keyspace.Table != nil {
-			originals = append(originals, part.getOriginal(partFields[partIndex]))
+			decodableParts |= 1 << partIndex
 		}
 	}
 	if keyspace.Table != nil {
 		destination = append(destination, rowKey[keyspace.Table.prefixLength:]...)
-		for partIndex, part := range keyspace.Table.Parts {
-			if part.weights != nil {
-				originals = append(originals, part.getOriginal(partFields[len(keyspace.Parts)+partIndex]))
+		for partIndex, part := range keyspace.storedParts {
+			if decodableParts>>partIndex&1 != 0 {
+				destination = keys.AppendField(destination, nil)
+			} else if part.weights != nil {
+				destination = keyspace.appendOriginal(destination, part, partFields[partIndex])
 			}
-		}
-		for _, original := range originals {
-			destination = keys.AppendField(destination, original)
 		}
 	}
 	keyspace.assignShard(destination[start:])
@@ -214,10 +213,8 @@ func (keyspace *Keyspace) DecodeParts(partFields [][]byte, entry []byte) ([][]by
 			if len(originals) == 0 {
 				return nil, errTruncatedKey
 			}
-			if len(originals[0]) > 0 {
-				partFields[partIndex] = originals[0]
-			} else if originals[0] != nil {
-				partFields[partIndex] = bytes.ToUpper(partFields[partIndex])
+			if partFields[partIndex], err = keyspace.restoreOriginal(partFields[partIndex], originals[0]); err != nil {
+				return nil, err
 			}
 			originals = originals[1:]
 		}

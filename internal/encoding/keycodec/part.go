@@ -70,26 +70,13 @@ func NewPart(format PartFormat) (*Part, error) {
 // IsOrderedByBytes reports whether the part's encoding is ordered like its fields' bytes.
 func (part *Part) IsOrderedByBytes() bool { return part.weights == nil }
 
-// getOriginal returns what an entry stores besides the weights of field: nil if they decode to it,
-// and an empty field if it is their decoding in uppercase.
-func (part *Part) getOriginal(field []byte) []byte {
-	field = part.TruncateField(field)
-	switch flags := part.weights.findFlags(field); {
-	case flags&flagNotCanonical == 0:
-		return nil
-	case flags&flagNotUppercase == 0 && part.weights.version1 == nil:
-		return field[:0]
-	}
-	return field
-}
-
 // Append appends the part's encoding of field. field may be nil only if the column is nullable.
 func (part *Part) Append(destination, field []byte) []byte {
 	destination, _ = part.appendField(destination, field)
 	return destination
 }
 
-// appendField is Append, and reports whether it found that getOriginal would return nil.
+// appendField is Append, and reports whether it found that its weights decode to field.
 func (part *Part) appendField(destination, field []byte) (_ []byte, isDecodable bool) {
 	start := len(destination)
 	if field == nil {
@@ -192,8 +179,7 @@ func (part *Part) measureEncoding(data []byte) (length int, isNull bool, err err
 	return length, isNull, nil
 }
 
-// decodeEncoding returns the field of a non-NULL encoding for which getOriginal, if it
-// applies, returned nil. It may alias encoding.
+// decodeEncoding returns the field of a non-NULL encoding, before restoreOriginal. It may alias encoding, unless it is text.
 func (part *Part) decodeEncoding(encoding []byte) []byte {
 	if part.format.IsNullable {
 		encoding = encoding[1:]

@@ -43,7 +43,7 @@ func (keyspace *Keyspace) AppendKeys(destination *block.Vector, partFields []*bl
 		joined.AddVector(rowKeys, keyspace.Table.prefixLength)
 		for partIndex, part := range keyspace.storedParts {
 			if part.weights != nil {
-				columns.addOriginals(part, partFields[partIndex])
+				columns.addOriginals(keyspace, part, partFields[partIndex])
 			}
 		}
 	}
@@ -201,7 +201,7 @@ func gatherWords(output, data []byte, stride int, mask byte) {
 	}
 }
 
-func (columns *columnEncoder) addOriginals(part *Part, fields *block.Vector) {
+func (columns *columnEncoder) addOriginals(keyspace *Keyspace, part *Part, fields *block.Vector) {
 	data, _, _ := fields.GetUniform()
 	columns.encoding = slices.Grow(columns.encoding[:0], len(data))
 	if part.format.PrefixLength == 0 && !hasAnyTrailingSpace(fields) &&
@@ -212,7 +212,7 @@ func (columns *columnEncoder) addOriginals(part *Part, fields *block.Vector) {
 	}
 	originals := columns.takeVector()
 	for row := range fields.Len() {
-		columns.encoding = keys.AppendField(columns.encoding[:0], part.getOriginal(fields.At(row)))
+		columns.encoding = keyspace.appendOriginal(columns.encoding[:0], part, fields.At(row))
 		originals.Append(columns.encoding)
 	}
 	columns.joined.AddVector(originals, 0)

@@ -52,11 +52,13 @@ type weightEncoder struct {
 	canonicalCharacters [256]byte
 	// symbols holds the one-byte symbols of characters, or 0, and canonicalSymbols those without flagNotCanonical.
 	symbols, canonicalSymbols [utf8.RuneSelf]byte
-	pages                     symbolPages
+	// foldsOnlyCase means that the symbol of each printable character decodes to its lowercase form.
+	foldsOnlyCase bool
+	pages         symbolPages
 }
 
 func newWeightEncoder(id collation.ID, encoding pb.KeyEncoding) *weightEncoder {
-	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator}
+	encoder := &weightEncoder{collation: collation.GetCollation(id), firstSymbol: 2, terminator: terminator, foldsOnlyCase: true}
 	getWeight := func(character rune) uint32 { return encoder.collation.AppendWeights(nil, string(character))[0] }
 	if encoding == pb.KeyEncoding_KEY_ENCODING_V1 {
 		encoder.version1 = newVersion1Weights(encoder.collation)
@@ -83,6 +85,7 @@ func newWeightEncoder(id collation.ID, encoding pb.KeyEncoding) *weightEncoder {
 		if unicode.ToUpper(rune(encoder.canonicalCharacters[symbol])) != character {
 			encoder.characters[character] |= flagNotUppercase
 		}
+		encoder.foldsOnlyCase = encoder.foldsOnlyCase && unicode.ToLower(character) == rune(encoder.canonicalCharacters[symbol])
 	}
 	return encoder
 }

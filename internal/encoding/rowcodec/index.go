@@ -44,6 +44,7 @@ func (table *Table) NewIndexEncoder(index *pb.Index) (*IndexEncoder, error) {
 	encoder := &IndexEncoder{Descriptor: index, Parts: parts, table: table, entryParts: slices.Concat(parts, table.PrimaryKey)}
 	encoder.Keyspace = keycodec.NewKeyspace(keycodec.KeyFormat{
 		KeyspaceID: index.KeyspaceId, ShardCount: index.ShardCount, IsUnique: index.IsUnique, Parts: listCodecs(parts), Table: table.Keyspace,
+		PacksCase: index.Encoding >= pb.KeyEncoding_KEY_ENCODING_V3,
 	})
 	for partIndex, part := range encoder.entryParts {
 		if part.expression != nil {

@@ -30,14 +30,14 @@ type KeyPart struct {
 }
 
 func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, error) {
-	part := &KeyPart{Descriptor: descriptor}
+	part, encoding := &KeyPart{Descriptor: descriptor}, min(key.Encoding, pb.CurrentKeyEncoding)
 	switch {
 	case descriptor.Expression != "":
 		// A stored qualifier is wrong once the table is renamed or copied.
 		part.Descriptor = descriptor.CloneVT()
 		part.Descriptor.Expression = removeQualifiers(descriptor.Expression)
 		var err error
-		if part.expression, part.Column, err = compileExpression(table, part.Descriptor.Expression, key.Encoding); err != nil {
+		if part.expression, part.Column, err = compileExpression(table, part.Descriptor.Expression, encoding); err != nil {
 			return nil, err
 		}
 		if part.expression.isIndexable = true; len(part.expression.columnIndexes) == 0 {
@@ -50,7 +50,7 @@ func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, 
 	}
 	column := part.Column.Descriptor
 	format := keycodec.PartFormat{
-		Encoding: key.Encoding, IsUnique: key.IsUnique, IsNullable: column.IsNullable, IsDescending: descriptor.IsDescending,
+		Encoding: encoding, IsUnique: key.IsUnique, IsNullable: column.IsNullable, IsDescending: descriptor.IsDescending,
 		Width: part.Column.width, PrefixLength: descriptor.PrefixLength,
 	}
 	switch {
@@ -66,7 +66,7 @@ func newKeyPart(table *Table, key *pb.Index, descriptor *pb.KeyPart) (*KeyPart, 
 	if part.Part, err = keycodec.NewPart(format); err != nil {
 		return nil, fmt.Errorf("column %s: collation %s is not supported: %w", column.Name, column.Collation, err)
 	}
-	part.substitution = part.findSubstitution(table, key.Encoding)
+	part.substitution = part.findSubstitution(table, encoding)
 	return part, nil
 }
 

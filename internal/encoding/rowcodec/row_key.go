@@ -14,7 +14,7 @@ const stackPartCount = 8
 
 func (table *Table) makeKeyParts(key *pb.Index) ([]*KeyPart, error) {
 	if _, isKnown := pb.KeyEncoding_name[int32(key.Encoding)]; !isKnown {
-		return nil, fmt.Errorf("a newer or unreleased version wrote this key: encoding=%d, expected %d or %d", key.Encoding, pb.KeyEncoding_KEY_ENCODING_V1, pb.CurrentKeyEncoding)
+		return nil, fmt.Errorf("a newer or unreleased version wrote this key: encoding=%d, expected at most %d", key.Encoding, pb.KeyEncoding_KEY_ENCODING_V3)
 	}
 	parts := make([]*KeyPart, len(key.Parts))
 	for index, descriptor := range key.Parts {

@@ -206,3 +206,36 @@ func TestTextInOneCaseIsStoredOnce(t *testing.T) {
 		}
 	}
 }
+
+func TestCaseBitsRestoreEveryText(t *testing.T) {
+	textTypes := []string{
+		"varchar(40) collate utf8mb4_0900_ai_ci", "varchar(40) collate utf8mb4_general_ci", "varchar(40) collate latin1_swedish_ci",
+		"varchar(40) collate utf8mb4_bin", "varchar(36) collate utf8mb4_0900_ai_ci",
+	}
+	texts := rapid.OneOf(
+		rapid.StringMatching(`[ -~]{0,36}`), rapid.StringMatching(`[aZ@\[é \t]{0,20}`), rapid.StringMatching(`[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}`),
+	)
+	for _, textType := range textTypes {
+		table := makeTable(t, textType, textType)
+		rapid.Check(t, func(t *rapid.T) {
+			part := &pb.KeyPart{ColumnIndex: 1, IsDescending: rapid.Bool().Draw(t, "is_descending")}
+			encoder, err := table.NewIndexEncoder(&pb.Index{Parts: []*pb.KeyPart{part}, Encoding: pb.KeyEncoding_KEY_ENCODING_V3})
+			require.NoError(t, err)
+			expected, _, entry := encodeRow(t, encoder, texts.Draw(t, "id"), texts.Draw(t, "text"))
+			actual := make([][]byte, 2)
+			require.NoError(t, encoder.DecodeEntry(actual, entry))
+			require.Equal(t, expected, actual)
+		})
+	}
+}
+
+// Stored entries depend on these bytes.
+func TestCaseBitsAreFrozen(t *testing.T) {
+	table := makeTable(t, "bigint", "varchar(40) collate utf8mb4_0900_ai_ci")
+	encoder, err := table.NewIndexEncoder(&pb.Index{Parts: []*pb.KeyPart{{ColumnIndex: 1}}, Encoding: pb.KeyEncoding_KEY_ENCODING_V3})
+	require.NoError(t, err)
+	for text, expectedSuffix := range map[string]string{"Annabel McLeod-smith": "\x04\x01\x01\x05", "Zoë": "\x06\x00Zoë", "ann": "\x00", "ANN": "\x01"} {
+		_, rowKey, entry := encodeRow(t, encoder, 1, text)
+		require.True(t, bytes.HasSuffix(entry, append(rowKey[keys.PrefixLength:], expectedSuffix...)), "text=%q entry=%x", text, entry)
+	}
+}

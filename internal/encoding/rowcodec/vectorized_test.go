@@ -37,9 +37,10 @@ func TestAppendEntriesEqualsAppendEntry(t *testing.T) {
 				parts[len(parts)-1].PrefixLength = rapid.SampledFrom([]uint32{0, 0, 3}).Draw(t, "prefixLength")
 			}
 		}
+		encoding := rapid.SampledFrom([]pb.KeyEncoding{pb.KeyEncoding_KEY_ENCODING_V2, pb.KeyEncoding_KEY_ENCODING_V3}).Draw(t, "encoding")
 		shardCounts := rapid.SampledFrom([]uint32{0, 7})
 		table.Descriptor.ShardCount = shardCounts.Draw(t, "tableShardCount")
-		encoder, err := NewIndexEncoder(table.Descriptor, &pb.Index{Parts: parts, Encoding: pb.CurrentKeyEncoding, ShardCount: shardCounts.Draw(t, "indexShardCount")})
+		encoder, err := NewIndexEncoder(table.Descriptor, &pb.Index{Parts: parts, Encoding: encoding, ShardCount: shardCounts.Draw(t, "indexShardCount")})
 		require.NoError(t, err)
 		var entries block.Vector
 		var expected [][]byte

@@ -148,6 +148,9 @@ func (change *Change) buildIndexes(ctx *sql.Context, current catalog.Table, clau
 	warnAboutRedundantIndexes(ctx, definition, len(table.Indexes))
 	change.mayHaveJob = true
 	// KILL QUERY ends ctx but not the connection's context, so the job's id and outcome stay known.
+	if err := change.Catalog.UpgradeIndexEncodings(change.ConnectionContext, added...); err != nil {
+		return err
+	}
 	jobID, err := change.Jobs.Submit(change.ConnectionContext, table.Table, added, replaced...)
 	if err != nil {
 		return err

@@ -41,7 +41,7 @@ func (client *Client) Submit(ctx context.Context, table *pb.Table, indexes []*pb
 	job := &pb.Job{ReplacedIndexes: replaced}
 	for _, index := range indexes {
 		index = index.CloneVT()
-		index.KeyspaceId, index.State, index.Encoding = 0, pb.IndexState_INDEX_STATE_ABSENT, pb.CurrentKeyEncoding
+		index.KeyspaceId, index.State, index.Encoding = 0, pb.IndexState_INDEX_STATE_ABSENT, max(index.Encoding, pb.CurrentKeyEncoding)
 		job.Indexes = append(job.Indexes, index)
 	}
 	return client.SubmitJob(ctx, table, job)

@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// CurrentKeyEncoding is the encoding of every new keyspace.
+	// CurrentKeyEncoding is the encoding of the parts of every new key. A new index may have KEY_ENCODING_V3, whose parts are the same.
 	CurrentKeyEncoding = KeyEncoding_KEY_ENCODING_V2
 	// MaxIndexCount is MySQL's limit on the indexes of a table.
 	MaxIndexCount = 64

@@ -163,6 +163,8 @@ const (
 	// Text has MySQL's weights. In a unique key, a prefix length counts the characters of the stored
 	// text. A UUID in a column of 36 characters takes 17 bytes.
 	KeyEncoding_KEY_ENCODING_V2 KeyEncoding = 2
+	// Only for an index: V2, but an entry restores ASCII text of mixed case from one bit per character instead of a copy.
+	KeyEncoding_KEY_ENCODING_V3 KeyEncoding = 3
 )
 
 // Enum value maps for KeyEncoding.
@@ -170,10 +172,12 @@ var (
 	KeyEncoding_name = map[int32]string{
 		0: "KEY_ENCODING_V1",
 		2: "KEY_ENCODING_V2",
+		3: "KEY_ENCODING_V3",
 	}
 	KeyEncoding_value = map[string]int32{
 		"KEY_ENCODING_V1": 0,
 		"KEY_ENCODING_V2": 2,
+		"KEY_ENCODING_V3": 3,
 	}
 )
 
@@ -1894,10 +1898,11 @@ const file_schema_proto_rawDesc = "" +
 	"\x17INDEX_STATE_DELETE_ONLY\x10\x01\x12\x1a\n" +
 	"\x16INDEX_STATE_WRITE_ONLY\x10\x02\x12\x1a\n" +
 	"\x16INDEX_STATE_VALIDATING\x10\x03\x12\x16\n" +
-	"\x12INDEX_STATE_PUBLIC\x10\x04*=\n" +
+	"\x12INDEX_STATE_PUBLIC\x10\x04*R\n" +
 	"\vKeyEncoding\x12\x13\n" +
 	"\x0fKEY_ENCODING_V1\x10\x00\x12\x13\n" +
-	"\x0fKEY_ENCODING_V2\x10\x02\"\x04\b\x01\x10\x01*\xbb\x01\n" +
+	"\x0fKEY_ENCODING_V2\x10\x02\x12\x13\n" +
+	"\x0fKEY_ENCODING_V3\x10\x03\"\x04\b\x01\x10\x01*\xbb\x01\n" +
 	"\x11ReferentialAction\x12 \n" +
 	"\x1cREFERENTIAL_ACTION_NO_ACTION\x10\x00\x12\x1f\n" +
 	"\x1bREFERENTIAL_ACTION_RESTRICT\x10\x01\x12\x1e\n" +
