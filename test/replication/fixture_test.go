@@ -82,7 +82,7 @@ func (server server) runProgram(t *testing.T, name, input string, arguments ...s
 	t.Helper()
 	output, errorOutput, err := server.tryProgram(t, name, input, arguments...)
 	require.NoError(t, err, errorOutput)
-	require.NotContains(t, errorOutput, "Error")
+	require.NotRegexp(t, "(?i)error", errorOutput)
 	return output
 }
 

@@ -171,7 +171,9 @@ func testPositions(fixture sourceFixture) {
 		return streamer
 	}
 	require.Equal(fixture, 21, fixture.readItem(streamAt(status[0], position)))
-	require.Equal(fixture, 1, fixture.readItem(streamAt("", 4)))
+	for _, headerPosition := range []int{4, 127, 158, 198} {
+		require.Equal(fixture, 1, fixture.readItem(streamAt("", headerPosition)))
+	}
 	// The client also has a later transaction, and those of other sources.
 	for _, others := range []string{"", ",00000000-0000-0000-0000-000000000007:1-500", "," + source + ":tag:1-500"} {
 		streamer := fixture.first.streamAfter(fixture.T, fmt.Sprintf("%s:%d%s", before, lastNumber, others))
@@ -186,6 +188,10 @@ func testPositions(fixture sourceFixture) {
 	decoded := fixture.first.runProgram(fixture.T, "mysqlbinlog", "", "--read-from-remote-server", "--verbose", "--start-position", status[1], status[0])
 	require.Equal(fixture, 3, strings.Count(decoded, "### INSERT"))
 	require.Contains(fixture, decoded, "# at "+status[1]+"\n")
+	// A copy of the file has the same positions.
+	directory := fixture.TempDir() + "/"
+	fixture.first.runProgram(fixture.T, "mysqlbinlog", "", "--read-from-remote-server", "--raw", "--result-file", directory, status[0])
+	require.Contains(fixture, fixture.first.runProgram(fixture.T, "mysqlbinlog", "", "--verify-binlog-checksum", directory+status[0]), "# at "+status[1]+"\n")
 }
 
 func testHeartbeats(fixture sourceFixture) {

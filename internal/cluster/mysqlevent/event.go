@@ -1,9 +1,9 @@
 // Package mysqlevent encodes the events of MySQL 8.4's binary log. It performs no I/O and reads no clock.
 //
 // Invariants:
-//   - The events of a transaction depend only on the arguments, and their size not on Header.Number.
-//   - Events are appended unsealed: with room for their position and their checksum, which Seal fills.
+//   - Events are written unsealed: with room for their position and their checksum, which Seal fills.
 //   - A replica that has the rows before a transaction can apply its row events in order, with foreign key checks off.
+//   - A transaction depends on every earlier one that has changed one of its rows or unique values, and on every schema change.
 //   - Row images are full, and table maps have all metadata, with the bytes that MySQL writes for the same table and rows.
 package mysqlevent
 
@@ -24,6 +24,7 @@ const (
 	typeXID               Type = 16
 	typeTableMap          Type = 19
 	typeHeartbeat         Type = 27
+	typeIgnorable         Type = 28
 	typeWriteRows         Type = 30
 	typeUpdateRows        Type = 31
 	typeDeleteRows        Type = 32

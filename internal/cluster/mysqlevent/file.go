@@ -45,14 +45,19 @@ func MakeFormatDescription(source UUID, creationTime time.Time, isRepeated bool)
 	return writer.sealAt(PreviousGTIDsPosition)
 }
 
-// MakePreviousGTIDs returns the second event of a file, whose first transaction has firstNumber.
+// MakePreviousGTIDs returns the events from PreviousGTIDsPosition to a file's first transaction, which has firstNumber.
 func MakePreviousGTIDs(source UUID, creationTime time.Time, firstNumber uint64) []byte {
 	writer := newEventWriter(nil, Header{UUID: source, CommitTime: creationTime})
 	writer.startEvent(typePreviousGTIDs, flagIgnorable)
 	writer.buffer = gtid.MakePrefix(source, firstNumber-1).AppendUntagged(writer.buffer)
-	// An empty set is shorter. Readers ignore the padding.
-	writer.addBytes(make([]byte, previousGTIDsBytes-checksumBytes-len(writer.buffer))...)
-	return writer.sealAt(FileHeaderBytes)
+	// An empty set is shorter, and admits no padding within its event.
+	if writer.finishEvent(); len(writer.buffer) < previousGTIDsBytes {
+		writer.startEvent(typeIgnorable, flagIgnorable)
+		writer.addBytes(make([]byte, previousGTIDsBytes-checksumBytes-len(writer.buffer))...)
+		writer.finishEvent()
+	}
+	Seal(writer.buffer, PreviousGTIDsPosition)
+	return writer.buffer
 }
 
 // MakeRotation returns the event that announces the file and the position of the following events. It is not part of a file.

@@ -143,9 +143,6 @@ func (stream *stream) openCursor(ctx context.Context) (*binlog.Cursor, error) {
 	} else if err != nil || binlog.FormatFileName(uint32(fileIndex)) != stream.FileName {
 		return nil, fmt.Errorf("%w: file_name=%q (expected one of SHOW BINARY LOGS)", binlog.ErrInvalidPosition, stream.FileName)
 	}
-	if position := stream.Position; position < uint64(mysqlevent.FileHeaderBytes) && position != mysqlevent.FirstPosition && position != uint64(mysqlevent.PreviousGTIDsPosition) {
-		return nil, fmt.Errorf("%w: no event starts at position=%d", binlog.ErrInvalidPosition, position)
-	}
 	return stream.reader.OpenAtOffset(ctx, uint32(fileIndex), stream.Position)
 }
 
@@ -162,7 +159,16 @@ func (stream *stream) startFile(ctx context.Context, fileIndex, position uint32)
 		if err != nil || index < 0 {
 			return cmp.Or(err, fmt.Errorf("%w: file_index=%d", binlog.ErrPurged, fileIndex))
 		}
-		events = append(events, mysqlevent.MakePreviousGTIDs(stream.source, now, files[index].FirstTransactionNumber))
+		isBoundary, header := position == mysqlevent.FirstPosition, mysqlevent.MakePreviousGTIDs(stream.source, now, files[index].FirstTransactionNumber)
+		for event := []byte(nil); len(header) > 0; {
+			isBoundary = isBoundary || position == mysqlevent.FileHeaderBytes-uint32(len(header))
+			if event, header = mysqlevent.CutEvent(header); isBoundary {
+				events = append(events, event)
+			}
+		}
+		if !isBoundary {
+			return fmt.Errorf("%w: no event starts at position=%d", binlog.ErrInvalidPosition, position)
+		}
 	}
 	for _, event := range events {
 		stream.sink.WriteEvent(event)
