@@ -42,6 +42,9 @@ func (encoder *Encoder) addOrderedRows(changes iter.Seq[RowChange]) (err error) 
 	candidateCount := 0
 	for row := range changes {
 		rowsType := row.getRowsType()
+		if rowsType != 0 {
+			encoder.dependencies.addRow(row)
+		}
 		if rowCounts[rowsType]++; rowsType == typeUpdateRows && len(row.Table.uniqueIndexes) > 0 {
 			candidateCount++
 		}
@@ -130,10 +133,10 @@ func (updates *uniqueUpdates) collectUpdates(changes iter.Seq[RowChange]) error 
 	return nil
 }
 
-// listChangedValues returns the old and the new value of each unique index in which they differ.
+// listChangedValues returns the old and the new value of each unique index in which they differ. A row that does not exist has no fields.
 func listChangedValues(row RowChange, before, after [][]byte) (released, taken []string) {
 	for _, index := range row.Table.uniqueIndexes {
-		if !slices.ContainsFunc(index.GetColumnIndexes(), func(columnIndex uint32) bool {
+		if len(before) > 0 && len(after) > 0 && !slices.ContainsFunc(index.GetColumnIndexes(), func(columnIndex uint32) bool {
 			return !bytes.Equal(before[columnIndex], after[columnIndex]) || (before[columnIndex] == nil) != (after[columnIndex] == nil)
 		}) {
 			continue
@@ -145,8 +148,11 @@ func listChangedValues(row RowChange, before, after [][]byte) (released, taken [
 	return released, taken
 }
 
-// computeUniqueValue returns "" if the row has a NULL in the index, or no entry. Any other result begins with the index's keyspace.
+// computeUniqueValue returns "" if the row does not exist, has a NULL in the index, or has no entry. Any other result begins with the index's keyspace.
 func computeUniqueValue(index *rowcodec.IndexEncoder, key []byte, fields [][]byte) string {
+	if len(fields) == 0 {
+		return ""
+	}
 	if entry, err := index.AppendEntry(nil, key, fields); err == nil {
 		if value, hasNull := index.GetUniquePrefix(entry); !hasNull {
 			return string(value)

@@ -64,6 +64,8 @@ func NewTable(descriptor *pb.Table) (*Table, error) {
 	return table, nil
 }
 
+func (table *Table) hasRowID() bool { return len(table.columns) < len(table.codec.Columns) }
+
 func (table *Table) describeRowError(key []byte, err error) error {
 	return fmt.Errorf("encode row (%.200s) of %s.%s: %w", table.codec.FormatRowKey(key), table.codec.Descriptor.Database, table.codec.Descriptor.Name, err)
 }
@@ -177,7 +179,7 @@ func (table *Table) encodePrimaryKey() (fieldType byte, value []byte) {
 // findPrimaryKey returns the declared key, or else the first unique index that MySQL would use in its place.
 func (table *Table) findPrimaryKey() []*pb.KeyPart {
 	descriptor := table.codec.Descriptor
-	if len(table.columns) == len(descriptor.Columns) {
+	if !table.hasRowID() {
 		return descriptor.PrimaryKey
 	}
 	for _, index := range table.uniqueIndexes {

@@ -1,11 +1,9 @@
 package mysqlevent
 
 import (
-	"bytes"
 	"encoding/binary"
 	"io"
 	"iter"
-	"slices"
 )
 
 const (
@@ -17,8 +15,7 @@ const (
 	flushBytes = 256 << 10
 
 	// The offsets of fields in the event of a GTID.
-	numberOffset, lastCommittedOffset, sequenceOffset = headerBytes + 17, headerBytes + 26, headerBytes + 34
-	transactionLengthOffset                           = headerBytes + 50
+	numberOffset, dependencyOffset, transactionLengthOffset = headerBytes + 17, headerBytes + 26, headerBytes + 50
 
 	rowsFlagsOffset = headerBytes + 6
 	// The flags of a rows event.
@@ -33,59 +30,44 @@ type RowChange struct {
 	Before, After []byte
 }
 
-// Encoder holds buffers that its calls reuse. The zero value is ready, and serves one goroutine.
+// Encoder writes the transactions of one log, in their order. The zero value is ready, and serves one goroutine.
 type Encoder struct {
 	eventWriter
-	fields    [][]byte
-	ownBuffer []byte
-	// output is nil if all events stay in the buffer.
+	fields       [][]byte
+	dependencies dependencyTracker
+
+	// These describe the open transaction. table is nil before its first rows event.
 	output     io.Writer
 	hasFlushed bool
-	// table and rowsType describe the open rows event. table is nil before the first.
-	table    *Table
-	rowsType Type
+	table      *Table
+	rowsType   Type
 }
 
-// AppendTransaction appends the events of changes, which have distinct keys and any order, and which it sorts.
-// It appends nothing if no row has changed.
-func (encoder *Encoder) AppendTransaction(destination []byte, header Header, changes []RowChange) ([]byte, error) {
-	slices.SortFunc(changes, func(left, right RowChange) int { return bytes.Compare(left.Key, right.Key) })
-	if err := encoder.encodeTransaction(destination, nil, header, slices.Values(changes)); err != nil {
-		return destination, err
-	}
-	return encoder.buffer, nil
-}
-
-// WriteTransaction is AppendTransaction in bounded memory. Each write has whole events. It iterates several times over
-// changes, which must keep their order, and are best grouped by table. A change is valid only until the next one.
+// WriteTransaction writes the events of changes in bounded memory, and nothing if no row has changed. Each write has whole events.
+// It iterates several times over changes, which have distinct keys, keep their order, and are best grouped by table.
+// A change is valid only until the next one.
 func (encoder *Encoder) WriteTransaction(output io.Writer, header Header, changes iter.Seq[RowChange]) error {
-	err := encoder.encodeTransaction(encoder.ownBuffer[:0], output, header, changes)
-	if err == nil && len(encoder.buffer) > 0 {
-		_, err = output.Write(encoder.buffer)
+	if cap(encoder.buffer) > 2*flushBytes {
+		encoder.buffer = nil
 	}
-	if cap(encoder.buffer) <= 2*flushBytes {
-		encoder.ownBuffer = encoder.buffer
-	}
-	return err
-}
-
-func (encoder *Encoder) encodeTransaction(destination []byte, output io.Writer, header Header, changes iter.Seq[RowChange]) error {
-	*encoder = Encoder{eventWriter: newEventWriter(destination, header), fields: encoder.fields, ownBuffer: encoder.ownBuffer, output: output}
+	encoder.eventWriter, encoder.output, encoder.hasFlushed, encoder.table = newEventWriter(encoder.buffer[:0], header), output, false, nil
+	encoder.dependencies.startTransaction()
 	encoder.addGTID(header, false)
 	encoder.addQuery(flagSuppressUse, beginStatusVariables, "", "BEGIN")
 	if err := encoder.addOrderedRows(changes); err != nil || encoder.table == nil {
-		encoder.buffer = destination
 		return err
 	}
 	encoder.finishRows(true)
 	encoder.startEvent(typeXID, 0)
 	encoder.addInteger(header.Number, 8)
 	encoder.finishEvent()
-	// A transaction that has left the buffer keeps the length 0, which means unknown.
-	if !encoder.hasFlushed {
-		encoder.setTransactionLength(len(destination))
+	// A GTID event that has left the buffer keeps the length 0, which means unknown, and the dependency on its predecessor.
+	if dependency := encoder.dependencies.finishTransaction(header.Number, encoder.hasFlushed); !encoder.hasFlushed {
+		encoder.setTransactionLength(0)
+		binary.LittleEndian.PutUint64(encoder.buffer[dependencyOffset:], dependency)
 	}
-	return nil
+	_, err := output.Write(encoder.buffer)
+	return err
 }
 
 // addRow continues the open rows event, or starts another. Consecutive rows of one table form one statement.
@@ -113,7 +95,7 @@ func (encoder *Encoder) startRows(rowsType Type, table *Table) error {
 	if encoder.table != nil {
 		encoder.finishRows(table != encoder.table)
 	}
-	if encoder.output != nil && len(encoder.buffer) >= flushBytes {
+	if len(encoder.buffer) >= flushBytes {
 		if _, err := encoder.output.Write(encoder.buffer); err != nil {
 			return err
 		}
@@ -161,7 +143,7 @@ func (writer *eventWriter) addGTID(header Header, isStatement bool) {
 	writer.addBytes(encodeBool(isStatement))
 	writer.addBytes(header.UUID[:]...)
 	writer.addInteger(header.Number, 8)
-	// Each transaction depends on its predecessor, so a replica applies them one at a time.
+	// The dependency, and the number in the same sequence.
 	writer.addBytes(logicalClockCode)
 	writer.addInteger(header.Number-1, 8)
 	writer.addInteger(header.Number, 8)
@@ -174,16 +156,6 @@ func (writer *eventWriter) addGTID(header Header, isStatement bool) {
 
 func (writer *eventWriter) setTransactionLength(start int) {
 	binary.LittleEndian.PutUint64(writer.buffer[start+transactionLengthOffset:], uint64(len(writer.buffer)-start))
-}
-
-// SetNumber replaces Header.Number in the events of one transaction or statement. Seal must follow.
-func SetNumber(events []byte, number uint64) {
-	binary.LittleEndian.PutUint64(events[numberOffset:], number)
-	binary.LittleEndian.PutUint64(events[lastCommittedOffset:], number-1)
-	binary.LittleEndian.PutUint64(events[sequenceOffset:], number)
-	if isStatement := events[headerBytes] != 0; !isStatement {
-		binary.LittleEndian.PutUint64(events[len(events)-checksumBytes-8:], number)
-	}
 }
 
 // ReadNumber returns the Header.Number of the event that starts a transaction or a statement, and 0 for any other event.

@@ -116,16 +116,54 @@ func TestReplicaCanApplyAnyTransaction(t *testing.T) {
 	table := makeTestTable(t, "int", "int", "int", "longblob")
 	rapid.Check(t, func(t *rapid.T) {
 		state, expected := drawState(t), drawState(t)
-		changes := listChanges(t, table, state, expected)
-		var written bytes.Buffer
-		require.NoError(t, new(Encoder).WriteTransaction(&written, testHeader, slices.Values(changes)))
-		events, err := new(Encoder).AppendTransaction([]byte{}, testHeader, rapid.Permutation(changes).Draw(t, "order"))
-		require.NoError(t, err)
-		require.True(t, bytes.Equal(written.Bytes(), events))
-		require.Equal(t, maps.Equal(state, expected), len(events) == 0)
-		applyEvents(t, state, events)
+		changes := rapid.Permutation(listChanges(t, table, state, expected)).Draw(t, "order")
+		var events bytes.Buffer
+		require.NoError(t, new(Encoder).WriteTransaction(&events, testHeader, slices.Values(changes)))
+		require.Equal(t, maps.Equal(state, expected), events.Len() == 0)
+		applyEvents(t, state, events.Bytes())
 		require.Equal(t, expected, state)
 	})
+}
+
+func TestTransactionsDependOnEarlierWriters(t *testing.T) {
+	table, state, encoder := makeTestTable(t, "int", "int", "int", "longblob"), tableState{}, new(Encoder)
+	for _, step := range []struct {
+		number, expectedDependency uint64
+		id                         int32
+		// value is that of the first unique column. -1 deletes the row.
+		value     any
+		textBytes int
+	}{
+		{number: 5, expectedDependency: 4, id: 1, value: 10},
+		{number: 6, expectedDependency: 4, id: 2, value: 20},
+		{number: 7, expectedDependency: 4, id: 3},
+		{number: 8, expectedDependency: 4, id: 4},
+		{number: 9, expectedDependency: 5, id: 1, value: 11},
+		{number: 10, expectedDependency: 9, id: 5, value: 10},
+		{number: 11, expectedDependency: 6, id: 2, value: -1},
+		{number: 12, expectedDependency: 11, id: 3, value: 20},
+		// A schema change has the number 13.
+		{number: 14, expectedDependency: 13, id: 6},
+		{number: 15, expectedDependency: 13, id: 7},
+		// The log has not kept that transaction.
+		{number: 15, expectedDependency: 14, id: 7, value: 70},
+		{number: 16, expectedDependency: 15, id: 8, textBytes: flushBytes},
+		{number: 17, expectedDependency: 16, id: 9},
+	} {
+		next := maps.Clone(state)
+		if next[step.id] = (testRow{step.id, step.value, nil, strings.Repeat("x", step.textBytes)}); step.value == -1 {
+			delete(next, step.id)
+		} else if step.textBytes > 0 {
+			next[100] = testRow{100, nil, nil, ""}
+		}
+		var events bytes.Buffer
+		require.NoError(t, encoder.WriteTransaction(&events, Header{Number: step.number}, slices.Values(listChanges(t, table, state, next))))
+		var decoded replication.GTIDEvent
+		event, _ := CutEvent(events.Bytes())
+		require.NoError(t, decoded.Decode(event[headerBytes:len(event)-checksumBytes]))
+		require.Equal(t, []uint64{step.number, step.expectedDependency}, []uint64{uint64(decoded.SequenceNumber), uint64(decoded.LastCommitted)})
+		state = next
+	}
 }
 
 // recordingWriter keeps the size of its largest write.
@@ -164,15 +202,15 @@ func BenchmarkUpdateOfSmallRow(b *testing.B) {
 	key, before := encodeRow(b, table, 1, 2, testHeader.CommitTime, 3, "4.50")
 	_, after := encodeRow(b, table, 1, 2, testHeader.CommitTime, 4, "4.50")
 	var encoder Encoder
-	var events []byte
-	changes := []RowChange{{table, key, before, after}}
+	var events bytes.Buffer
+	changes := slices.Values([]RowChange{{table, key, before, after}})
 	b.ReportAllocs()
 	for b.Loop() {
-		var err error
-		if events, err = encoder.AppendTransaction(events[:0], testHeader, changes); err != nil {
+		events.Reset()
+		if err := encoder.WriteTransaction(&events, testHeader, changes); err != nil {
 			b.Fatal(err)
 		}
-		Seal(events, FileHeaderBytes)
+		Seal(events.Bytes(), FileHeaderBytes)
 	}
-	b.ReportMetric(float64(len(events)), "event_bytes")
+	b.ReportMetric(float64(events.Len()), "event_bytes")
 }
