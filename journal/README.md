@@ -141,6 +141,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [backups](backups.md): extents, increments by digest, and the publication of a restore.
 - [protected-timestamps](protected-timestamps.md): safe points per keyspace, delayed deletion and the catalog's history, for backups and `AS OF`.
 - [version-reads](version-reads.md): the versions between two timestamps, without waking idle ranges.
+- [binlog-events](binlog-events.md): MySQL's events, the order of rows, statements derived from definitions, and the position of a dump.
 - [binlog-recording](binlog-recording.md): the job, the log's storage, the order of schema changes, and how a log ends.
 - [review-of-changes-and-backups](review-of-changes-and-backups.md): an independent check of table changes, backups and disk confirmations, and why a forced commit fails a backup.
 - [import-job](import-job.md): dividing CSV files among workers, uploads, and the safety of the publication.
