@@ -126,9 +126,9 @@ func CutEvent(events []byte) (event, rest []byte) {
 
 // Seal fills the positions and the checksums of whole events, the first of which starts at position in its file.
 func Seal(events []byte, position uint32) {
-	for event := []byte(nil); len(events) > 0; {
-		event, events = CutEvent(events)
-		position += uint32(len(event))
+	for len(events) > 0 {
+		event, rest := CutEvent(events)
+		events, position = rest, position+uint32(len(event))
 		sealEvent(event, position)
 	}
 }

@@ -81,7 +81,8 @@ func applyEvents(t require.TestingT, state tableState, events []byte) (updateCou
 		setHolders(row, true)
 	}
 	Seal(events, FileHeaderBytes)
-	for data, rest := []byte(nil), append(MakeFormatDescription(testHeader.UUID, testHeader.CommitTime, false), events...); len(rest) > 0; {
+	var data []byte
+	for rest := append(MakeFormatDescription(testHeader.UUID, testHeader.CommitTime, false), events...); len(rest) > 0; {
 		data, rest = CutEvent(rest)
 		event, err := parser.Parse(data)
 		require.NoError(t, err)

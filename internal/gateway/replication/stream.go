@@ -160,7 +160,8 @@ func (stream *stream) startFile(ctx context.Context, fileIndex, position uint32)
 			return cmp.Or(err, fmt.Errorf("%w: file_index=%d", binlog.ErrPurged, fileIndex))
 		}
 		isBoundary, header := position == mysqlevent.FirstPosition, mysqlevent.MakePreviousGTIDs(stream.source, now, files[index].FirstTransactionNumber)
-		for event := []byte(nil); len(header) > 0; {
+		var event []byte
+		for len(header) > 0 {
 			isBoundary = isBoundary || position == mysqlevent.FileHeaderBytes-uint32(len(header))
 			if event, header = mysqlevent.CutEvent(header); isBoundary {
 				events = append(events, event)
@@ -181,7 +182,8 @@ func (stream *stream) startFile(ctx context.Context, fileIndex, position uint32)
 func (stream *stream) sendBatch(batch binlog.Batch) {
 	position, oldPosition := uint32(batch.Offset), stream.position
 	mysqlevent.Seal(batch.Events, position)
-	for event, events := []byte(nil), batch.Events; len(events) > 0; position += uint32(len(event)) {
+	var event []byte
+	for events := batch.Events; len(events) > 0; position += uint32(len(event)) {
 		event, events = mysqlevent.CutEvent(events)
 		if number := mysqlevent.ReadNumber(event); number != 0 {
 			stream.isSkipping = stream.knownGTIDs.Contains(number)

@@ -6,6 +6,7 @@ import (
 	"context"
 	"fmt"
 	"regexp"
+	"slices"
 	"strings"
 	"time"
 
@@ -149,9 +150,11 @@ func DecodeRows(definition *pb.Table, pairs []*pb.KeyValue) (Rows, error) {
 		changes[index] = mysqlevent.RowChange{Table: table, Key: pair.Key, After: append([]byte{}, pair.Value...)}
 	}
 	replica := NewReplica(binlog.Position{NextNumber: 1})
-	if replica.unread.Events, err = new(mysqlevent.Encoder).AppendTransaction(nil, mysqlevent.Header{Number: 1}, changes); err != nil {
+	var events bytes.Buffer
+	if err := new(mysqlevent.Encoder).WriteTransaction(&events, mysqlevent.Header{Number: 1}, slices.Values(changes)); err != nil {
 		return nil, err
 	}
+	replica.unread.Events = events.Bytes()
 	for mysqlevent.Seal(replica.unread.Events, 0); len(replica.unread.Events) > 0 && err == nil; {
 		err = replica.applyNextEvent()
 	}
