@@ -62,7 +62,7 @@ lint: $(LINT) $(RUFF)
 	@unformatted=$$(gofmt -l cmd internal test); [ -z "$$unformatted" ] || { echo "gofmt would change: $$unformatted"; exit 1; }
 	CGO_ENABLED=0 go vet -tags $(TAGS) ./internal/platform/faults
 	CGO_ENABLED=0 $(LINT) run --allow-parallel-runners ./...
-	$(if $(RUFF),$(RUFF) check --no-cache test/knownbugs test/scale/machines,@echo "skipped the Python linter; install ruff or micromamba")
+	$(if $(RUFF),$(RUFF) check --no-cache test/knownbugs test/scale/machines test/scale/testbed,@echo "skipped the Python linter; install ruff or micromamba")
 
 test-unit: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 	@$(RACE_TEST) -tags $(TAGS) -skip $(MODEL_TEST) $(filter-out $(SQL_ENGINE_USERS),$(UNIT_TESTS))

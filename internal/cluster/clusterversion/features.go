@@ -59,12 +59,6 @@ var GroupFields = Feature{Name: "a segment file whose long columns can be scanne
 // KeyFilters is segment.Writer.AllowsKeyFilter.
 var KeyFilters = Feature{Name: "a segment file with a key filter", MinVersion: 6}
 
-// UploadConnections is rpc.UploadProtocol.
-var UploadConnections = Feature{Name: "an upload connection", MinVersion: 6}
-
-// ForwardedUploads is pb.PutFileRequest.ForwardStoreIds.
-var ForwardedUploads = Feature{Name: "an upload that a store forwards", MinVersion: 6}
-
 // TableChanges covers switches, pb.JobKind_JOB_KIND_TABLE_CHANGE, and the fields of pb.Table and pb.Column that they set.
 var TableChanges = Feature{Name: "a change of columns, constraints or table options", MinVersion: 6}
 

@@ -112,7 +112,7 @@ func (health *storeHealth) selectVoter(target route, state *retryState) uint64 {
 	health.mutex.Lock()
 	defer health.mutex.Unlock()
 	if leaderStoreID := target.leaderStoreID; target.isScannedByLeader() &&
-		state.failureCount == 0 && leaderStoreID != state.avoidedStoreID && !health.isSuspectLocked(leaderStoreID) {
+		state.failureCount == 0 && leaderStoreID != state.avoidedStoreID && !health.isSuspectLocked(leaderStoreID) && !health.isSlowLocked(leaderStoreID) {
 		return leaderStoreID
 	}
 	return health.selectVoterLocked(target.descriptor, state)

@@ -34,7 +34,7 @@ type IngestOptions struct {
 	JobID uint64
 	// Timestamp is the MVCC timestamp of every row.
 	Timestamp uint64
-	// ForwardsUploads sends a file only to the leader's store, which forwards it. It requires clusterversion.ForwardedUploads.
+	// ForwardsUploads sends a file only to the leader's store, which forwards it.
 	ForwardsUploads bool
 }
 

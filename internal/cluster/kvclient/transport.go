@@ -12,7 +12,6 @@ import (
 	"google.golang.org/grpc/codes"
 	"google.golang.org/grpc/status"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/platform/concurrency"
 	"rangefill/internal/rpc"
@@ -215,8 +214,7 @@ func (upload directUpload) CloseAndRecv() (*pb.BulkResponse, error) {
 }
 
 func (transport *networkTransport) startUpload(ctx context.Context, storeID uint64, sizeBytes int) (uploadStream, error) {
-	// Delete the test of the gate with clusterversion.Oldest.
-	if sizeBytes >= minDirectUploadBytes && transport.Gate.IsEnabled(clusterversion.UploadConnections) {
+	if sizeBytes >= minDirectUploadBytes {
 		address, err := transport.GetStoreAddress(ctx, storeID)
 		if err != nil {
 			return nil, err

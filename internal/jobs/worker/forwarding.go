@@ -4,7 +4,6 @@ import (
 	"context"
 	"net"
 
-	"rangefill/internal/cluster/clusterversion"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -22,10 +21,6 @@ const (
 
 // ShouldForwardUploads applies the worker's ForwardingMode.
 func (task *Execution) ShouldForwardUploads(ctx context.Context) bool {
-	// Delete with clusterversion.Oldest.
-	if !task.KV.Gate.IsEnabled(clusterversion.ForwardedUploads) {
-		return false
-	}
 	if mode := task.ForwardingMode; mode == ForwardAlways || mode == ForwardNever {
 		return mode == ForwardAlways
 	}

@@ -98,7 +98,8 @@ type StoreStatus struct {
 	IsDiskFull     bool   `json:"is_disk_full"`
 	IsDiskStalled  bool   `json:"is_disk_stalled"`
 	IsDiskSlow     bool   `json:"is_disk_slow"`
-	// BuildShare is the share of time in which the store admits build work.
+	// BuildShare is the share of the last second in which no bulk work waited for LimitingResource.
+	LimitingResource          string  `json:"limiting_resource,omitempty"`
 	BuildShare                float64 `json:"build_share"`
 	ForegroundP99Milliseconds float64 `json:"foreground_p99_ms"`
 }
@@ -313,7 +314,7 @@ func (member *NodeStatus) addMetaView(view metaView) {
 		ID: store.Store.StoreId, ReplicaCount: statistics.GetReplicaCount(), LeaderCount: statistics.GetLeaderCount(),
 		CapacityBytes: statistics.GetCapacityBytes(), AvailableBytes: statistics.GetAvailableBytes(),
 		IsDiskFull: statistics.GetIsDiskFull(), IsDiskStalled: statistics.GetIsDiskStalled(), IsDiskSlow: statistics.GetIsDiskSlow(),
-		BuildShare: statistics.GetBuildShare(), ForegroundP99Milliseconds: float64(statistics.GetForegroundP99Microseconds()) / 1000,
+		BuildShare: statistics.GetBuildShare(), LimitingResource: statistics.GetLimitingResource(), ForegroundP99Milliseconds: float64(statistics.GetForegroundP99Microseconds()) / 1000,
 	}
 	switch {
 	case store.Refusal != "":

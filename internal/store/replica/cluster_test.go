@@ -72,7 +72,9 @@ type testCluster struct {
 	configure      func(*Config)
 	lastRangeID    atomic.Uint64
 	isFetchBlocked atomic.Bool
-	walLossCount   atomic.Int64
+	// fetchLock delays the fetches while a test holds it.
+	fetchLock    sync.RWMutex
+	walLossCount atomic.Int64
 }
 
 func startCluster(t testing.TB, storeCount int, configure func(*Config)) *testCluster {

@@ -108,6 +108,8 @@ func (machine counterMachine) HasFile(file *pb.FileReference) bool {
 }
 
 func (machine counterMachine) FetchFile(_ context.Context, file *pb.FileReference, storeIDs []uint64) error {
+	machine.cluster.fetchLock.RLock()
+	defer machine.cluster.fetchLock.RUnlock()
 	for _, storeID := range storeIDs {
 		if data, isPresent := machine.cluster.getStore(storeID).files.Load(file.Name); isPresent && data != damagedContents && !machine.cluster.isFetchBlocked.Load() {
 			machine.files.Store(file.Name, data)

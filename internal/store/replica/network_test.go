@@ -22,8 +22,8 @@ type link struct{ fromStoreID, toStoreID uint64 }
 // testNetwork loses, duplicates, delays and reorders batches.
 type testNetwork struct {
 	// faultPercent is the probability of each of loss, duplication and delay.
-	faultPercent atomic.Int32
-	batchCount   atomic.Int64
+	faultPercent           atomic.Int32
+	batchCount, entryCount atomic.Int64
 	// latency is the one-way delay of every batch, in nanoseconds.
 	latency      atomic.Int64
 	blockedLinks sync.Map
@@ -51,6 +51,9 @@ type testTransport struct {
 func (transport testTransport) Send(batch *pb.RaftBatch) {
 	network := &transport.cluster.network
 	network.batchCount.Add(1)
+	for _, message := range batch.Messages {
+		network.entryCount.Add(int64(len(message.Entries)))
+	}
 	if transport.process.isCrashed.Load() || network.isBlocked(batch.FromStoreId, batch.ToStoreId) || network.drawFault() {
 		return
 	}

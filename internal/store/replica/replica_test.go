@@ -225,6 +225,32 @@ func TestIngestWaitsForFileOnQuorum(t *testing.T) {
 	cluster.requireConsistency()
 }
 
+func TestFetchOfAFollowerDoesNotMakeTheLeaderRepeatEntries(t *testing.T) {
+	cluster, key := startWithRanges(t, 3), makeKey(0)
+	cluster.changeRange(key, cluster.makeTransfer(1))
+	cluster.fetchLock.Lock()
+	finishFetch := sync.OnceFunc(cluster.fetchLock.Unlock)
+	defer finishFetch()
+	cluster.getStore(1).files.Store("staged", "staged")
+	cluster.getStore(2).files.Store("staged", "staged")
+	descriptor := cluster.findRange(key)
+	segment := &pb.Segment{Span: descriptor.Span, File: &pb.FileReference{Name: "staged"}, FencingToken: 1, Sequence: 1}
+	cluster.waitUntil("the ingest succeeds", func() error {
+		return cluster.callRange(key, func(process *testProcess, descriptor *pb.RangeDescriptor) error {
+			_, err := process.manager.Propose(t.Context(), descriptor.MakeHeader(), &pb.DataCommand{Command: &pb.DataCommand_Ingest{Ingest: segment}})
+			return err
+		})
+	})
+	const writeCount = 200
+	initialCount := cluster.network.entryCount.Load()
+	for range writeCount {
+		cluster.incrementCounter(key)
+	}
+	require.Less(t, cluster.network.entryCount.Load()-initialCount, int64(10*writeCount))
+	finishFetch()
+	cluster.requireConsistency()
+}
+
 func TestOpenViewKeepsItsFilesReferenced(t *testing.T) {
 	cluster, key := startWithRanges(t, 3), makeKey(0)
 	cluster.waitUntil("the ingest succeeds", func() error { return cluster.tryIngest(key, 1) })
