@@ -120,6 +120,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [exact-weights](exact-weights.md): MySQL's weights for every character, and right answers from keys that lack them.
 - [unique-keys](unique-keys.md): unique prefixes, failing a unique build early, and size estimates for frequent values.
 - [long-keys](long-keys.md): the cost of text and UUID keys, and a compact encoding of UUIDs.
+- [resource-limits](resource-limits.md): a limit at each disk and link instead of one budget from latency, and how learned rates collapsed on stolen cores.
 - [bulk-isolation](bulk-isolation.md): one bulk request per disk against reserved cores and a separate process, and the roofline of a live build.
 - [build-disturbance](build-disturbance.md): what a log sync waits for, the disk against memory traffic and run queues, and latency that a build does not cause.
 - [core-yielding](core-yielding.md): who waits for whom in the run queues, `sched_yield` against idle-class threads, and the first writes to new ranges.

@@ -1,0 +1,111 @@
+# A limit at each resource
+
+## Problem
+
+Three versions of [one budget](pacing.md), derived from the latency of statements, failed in both directions. On d859ed1e:
+
+| Case | Result |
+|---|---|
+| Disks of 150 MB/s; one disk of 15 MB/s; one link of 100 Mbit/s | 10, 158 and 24 times the write p99. Nothing limited bytes, and the controller took the damage for its baseline. |
+| 300 stores | The workers were 83% idle, and the write p99 was still 7 times its baseline. |
+| One host with stolen cores | A live build took up to 24 s instead of 5.5. |
+
+The controller, its probes and its two calls are deleted. Package `bulklimit` limits each resource on the machine that has it, and only while a store there has traffic.
+
+Figures are measured. *Testbed* is `test/scale/testbed/measure.py` with 6 stores, one worker and 30 million rows, on six cores of a host whose load average was 50 to 150. Its latencies are noisy, so only large factors count.
+*Virtual machines* are 24 machines of 8 cores with two stores and a worker each, 10 more workers, and 1.9 billion rows, in single runs. A fifth of their CPU time was stolen, and up to five cores of one machine.
+
+## Cores
+
+A store's bulk units use half of its threads, and a unit that waits for the disk lends its slot. A worker uses half of its threads, at idle priority, while a store on the same cores has traffic.
+The processes learn that from System V shared memory, which holds only times and counters, so a dead process holds nothing.
+
+One burst of requests is no traffic. The single scan of a job's plan had counted as traffic, and an idle build then took 19 s instead of 11 with an outdated limit.
+
+## Links
+
+### Options
+
+| Option | Verdict |
+|---|---|
+| Explicit credit messages on every stream | Not built. Five kinds of streams would each need them, and a credit is wasted while its sender waits for its own link. |
+| A delay-based window per connection, as in LEDBAT | Not built. At 300 stores, most transfers end before it converges. |
+| A rate from the greatest throughput, as in BBR | Not built. It cannot tell a full link from slow peers, so it would slow every build. |
+| **A rate per machine and direction, below the RPC layer** | Built first. It empties the queue of a link with a steady capacity. |
+| **A bound on the bytes in flight** | Added after the rate had failed on virtual machines |
+
+### The rate
+
+A sender waits before it writes. A receiver waits before it reads and keeps a small socket buffer, so TCP's window is the credit, and an older peer needs no change.
+Small calls have a connection of their own, and `TCP_NOTSENT_LOWAT` keeps a socket's backlog at 128 KiB.
+
+Each store sends a probe every 10 ms to three other machines while bulk data flows. If all probes of 40 ms are delayed, it pauses the bulk data. Only if that removes the delay does the limit become 80% of the measured rate.
+The echo carries the peer's clock, which shows the direction.
+
+| Testbed: links of 40 MB/s, a round trip of 2 ms, 500 or 700 statements/s | Seconds | Write p99, ms (baseline) |
+|---|---|---|
+| No traffic | 8.1 to 8.8 | |
+| Small receive windows only | 9.3 | 163 (14) |
+| Three windows in flight, of 770 KB; one | 8.4; 10.5 | 173 (13); 98 (21) |
+| The learned rate | 11.5 to 14.6 | 29 (13), 56 (18), 61 (13), 41 (12) |
+
+**Wrong guess: bulk data filled the slow link.** With the rate at its minimum of 1 MB/s, a link of 100 Mbit/s stayed full for 10 s, and `ss` showed the bytes on the Raft connections.
+A follower that is fetching an ingested file rejected each later append, and the leader answered each rejection with all entries from the ingest on. The follower now drops those appends, which is safe because Raft tolerates any loss.
+The write p99 with that link fell from 62 to 112 ms to 9 and 24.
+
+### How the learned rate collapsed
+
+**First on the testbed.** Links that stall for a tenth of the time, in stalls of 20 ms, made the build take 27 s instead of 14. The backlog of a stall is a real queue of bulk data, and each one lowered the limit by a quarter.
+Now a delay that jumps or drains does not count, and the estimate is the greatest rate at which the link was full. That build then took 12.7 s.
+
+**Then on virtual machines, where the same build was at 57% after 245 s.** Without any build, their round trip has a median of 3 ms and a p99 of 24, and it changes within seconds.
+Such a delay often ends during a pause by chance. The most stolen machines counted over 100 saturations each and fell to 5 MB/s, and all workers queued on them.
+That was the old controller's failure again: **a pause is one trial, and proves no cause.** Two rules were added:
+
+- A delay counts only above twice the jitter that the path has without bulk data.
+- If four delays occur although the limit is well below the estimate, they have another cause. The limit is removed, and delays of up to twice their size are ignored for 30 s.
+
+### The bytes in flight
+
+On the virtual machines, a stated rate helped little:
+
+| Link limit | Seconds; 22.7 without traffic | Write p99, ms: the build; its scan; its ingest | Baseline |
+|---|---|---|---|
+| None | 23.4 | 725; about 190; 800 to 1,400 | 125 |
+| 150 MB/s | 33.8 | 404; about 220; 350 to 750 | 138 |
+
+The mean sync was equal in both phases. But in the scan the uploads waited for the disk's limit, which bounded them, and in the ingest nothing did. A rate cannot help a machine whose capacity has just fallen below it.
+
+So a process now reads at most three uploads or fetches at once, in turns of four windows, and keeps at most three windows unacknowledged, which it reads from `SIOCOUTQ`. A slower link returns these credits later.
+A credit and unacknowledged bytes expire after 100 ms, so a dead or paused peer delays the others by no more.
+
+## Disks
+
+One request per device stays in flight, [as before](bulk-isolation.md). That does not help against a throttle, which serves a burst at full speed and then delays everything.
+So a store takes the rate before a stalled bulk request as the capacity, separately for reads and writes. A request counts as at least 32 KiB, which covers a cap on operations.
+Each confirmation of the estimate doubles the time until the limit tests it again. A stall counts only above the slowest syncs without bulk work, and the rule for futile limits applies too:
+without it, an overloaded host once drove a limit to 1.4 MB/s.
+
+Compactions, snapshots, fetched segments, the scrub and small uncached reads now pass the limit. Prefetches and Pebble's flushes do not, and deletions keep their share of 5% of the time.
+
+## A slow store
+
+A scan's stream that is four times as slow per row as the job's others resumes on another replica. Choosing replicas by their past speed would not suffice, because a short build opens all its streams before it knows any speed.
+Scans, runs and fetches then avoid that store for 5 s.
+
+## One host
+
+`rangefill bench --scenario live --rows 100000000` on otherwise idle 32-core AMD EPYC virtual machines, three runs each. The first machine's disk was slower. The guard allows a write p99 of 12 to 15 ms.
+
+| Machine | Variant | Seconds | Write p99, ms | Guard held |
+|---|---|---|---|---|
+| First | d859ed1e | 25.2, 9.3, 8.0 | 17.7, 11.2, 11.0 | 2 |
+| | Requests of 512 KiB | 6.5, 5.4, 5.1 | 14.8, 12.1, 12.2 | 2 |
+| | Also no learned rates | 5.5, 5.4, 5.4 | 15.2, 13.5, 12.0 | 3 |
+| | Also a quarter of the threads | 5.4, 5.8, 5.5 | 11.4, 12.7, 10.9 | 3 |
+| Second | d859ed1e without traffic | 2.2, 2.0, 2.0 | | |
+| | Requests of 1 MiB, and runs copied to the page cache outside the disk's slot | 4.1, 3.8, 3.7 | 15.6, 11.4, 11.9 | 1 |
+| | Two requests in flight | 3.0, 3.2, 3.3 | 13.9, 15.1, 15.1 | 0 |
+| | No limit at the disk | 2.9, 2.8, 2.9 | 60, 84, 93 | 0 |
+
+The one disk that six stores share bounds this build. 2.7 s is not reachable within the guard while it writes 29 bytes per row.
