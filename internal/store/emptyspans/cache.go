@@ -119,13 +119,12 @@ func (cache *Cache) AddSpan(viewIndex uint64, span *pb.Span, timestamp uint64) {
 	cache.evictSpans()
 }
 
-// SplitSpan returns, in scan order, the first part of span that a read at timestamp must visit, and all that follows
-// that part. Either may be nil.
-func (cache *Cache) SplitSpan(viewIndex uint64, span *pb.Span, timestamp uint64, isReverse bool) (first, rest *pb.Span) {
+// FindFirstPart returns, in scan order, the first part of span that a read at timestamp must visit. It is empty if there is none.
+func (cache *Cache) FindFirstPart(viewIndex uint64, span *pb.Span, timestamp uint64, isReverse bool) *pb.Span {
 	cache.mutex.Lock()
 	defer cache.mutex.Unlock()
-	if viewIndex > cache.index && !faults.IsDisabled(faults.EmptySpanGaps) || len(cache.spans) == 0 {
-		return span, nil
+	if viewIndex > cache.index && !faults.IsDisabled(faults.EmptySpanGaps) {
+		return span
 	}
 	cache.useSequence++
 	from, to := cache.findSpans(span.StartKey, span.EndKey)
@@ -138,21 +137,14 @@ func (cache *Cache) SplitSpan(viewIndex uint64, span *pb.Span, timestamp uint64,
 			continue
 		}
 		skipped.useSequence = cache.useSequence
-		first, rest = &pb.Span{StartKey: span.StartKey, EndKey: skipped.startKey}, &pb.Span{StartKey: skipped.endKey, EndKey: span.EndKey}
+		first, rest := &pb.Span{StartKey: span.StartKey, EndKey: skipped.startKey}, &pb.Span{StartKey: skipped.endKey, EndKey: span.EndKey}
 		if isReverse {
 			first, rest = rest, first
 		}
 		if !first.IsEmpty() {
-			return first, omitIfEmpty(rest)
+			return first
 		}
 		span = rest
-	}
-	return omitIfEmpty(span), nil
-}
-
-func omitIfEmpty(span *pb.Span) *pb.Span {
-	if span.IsEmpty() {
-		return nil
 	}
 	return span
 }

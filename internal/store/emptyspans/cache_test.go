@@ -20,8 +20,7 @@ func (cache *Cache) writeKey(id int) {
 }
 
 func (cache *Cache) isSkipped(viewIndex uint64, id int) bool {
-	first, _ := cache.SplitSpan(viewIndex, makeSpan(id, id+1), 10, false)
-	return first == nil
+	return cache.FindFirstPart(viewIndex, makeSpan(id, id+1), 10, false).IsEmpty()
 }
 
 func TestSpanOfAnOldViewLacksTheLaterWrites(t *testing.T) {

@@ -3,11 +3,13 @@ package mvcc
 import (
 	"bytes"
 	"slices"
+	"sort"
 
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/encoding/segment"
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
+	"rangefill/internal/store/rangestate"
 )
 
 // rowScan fills the response of one Scan.
@@ -38,19 +40,72 @@ func (engine *Engine) Scan(view View, request *pb.ScanRequest) (*pb.KVResponse, 
 	if request.RowLimit > 0 {
 		scan.rowLimit = min(scan.rowLimit, int(request.RowLimit))
 	}
-	for rest := request.Span; rest != nil && scan.response.RemainingSpan == nil && len(scan.response.Locks) == 0; {
+	for rest := request.Span; scan.response.RemainingSpan == nil && len(scan.response.Locks) == 0; {
 		part := rest
-		if rest = nil; view.EmptySpans != nil {
-			part, rest = view.EmptySpans.SplitSpan(view.Index, part, request.Timestamp, request.IsReverse)
+		if view.EmptySpans != nil {
+			part = view.EmptySpans.FindFirstPart(view.Index, rest, request.Timestamp, request.IsReverse)
 		}
-		if part == nil {
+		if part.IsEmpty() {
 			break
 		}
-		if err := scan.readSpan(part); err != nil {
+		part, err := scan.limitToExpectedRows(part)
+		if err == nil {
+			err = scan.readSpan(part)
+		}
+		if err != nil {
 			return nil, err
+		}
+		if rest = (&pb.Span{StartKey: part.EndKey, EndKey: request.Span.EndKey}); request.IsReverse {
+			rest = &pb.Span{StartKey: request.Span.StartKey, EndKey: part.StartKey}
 		}
 	}
 	return scan.response, nil
+}
+
+// limitToExpectedRows shortens span, in scan order, to whole blocks of base that probably fill the response. After a compaction,
+// Pebble may hold only deletions there and beyond, and its iterator would step over all of them in search of a record.
+func (scan *rowScan) limitToExpectedRows(span *pb.Span) (limited *pb.Span, err error) {
+	segments, isReverse := rangestate.FindSegments(scan.view.State, span), scan.request.IsReverse
+	if len(segments) == 0 {
+		return span, nil
+	}
+	part := segments[0]
+	if isReverse {
+		part = segments[len(segments)-1]
+	}
+	// It doubles while the keys turn out to be dead.
+	expectedKeyCount := int64(scan.rowLimit + scan.keyCount)
+	boundary := part.Span.EndKey
+	if isReverse {
+		boundary = part.Span.StartKey
+	}
+	if part.File != nil {
+		err = scan.engine.useFile(part.File, func(reader *segment.Reader) error {
+			// The first block may have no row in span.
+			first, end := reader.FindBlocks(span.Intersect(part.Span))
+			count := 1 + sort.Search(max(end-first-1, 0), func(count int) bool {
+				from := first + 1
+				if isReverse {
+					from = end - 1 - count
+				}
+				rowCount, _ := reader.MeasureBlocks(from, from+count)
+				return rowCount > expectedKeyCount
+			})
+			if first+count < end && isReverse {
+				boundary = bytes.Clone(reader.GetBlock(end - count).FirstKey)
+			} else if first+count < end {
+				boundary = bytes.Clone(reader.GetBlock(first + count).FirstKey)
+			}
+			return nil
+		})
+	}
+	if limited = (&pb.Span{StartKey: span.StartKey, EndKey: boundary}); isReverse {
+		limited = &pb.Span{StartKey: boundary, EndKey: span.EndKey}
+	}
+	if limited.ContainsSpan(span) {
+		return span, err
+	}
+	return limited, err
 }
 
 // readSpan reads all of span, unless it sets the remaining span or the locks of the response.
@@ -128,7 +183,7 @@ type rowGap struct {
 }
 
 // endGap ends gap before nextKey, or at the end of the cursor's span if that is nil, and starts the next one.
-// It caches a gap that was costly, or that is all of a part next to a cached span.
+// It caches a gap that was costly, or that is all of one among several parts.
 func (scan *rowScan) endGap(gap *rowGap, cursor *rowCursor, nextKey []byte) {
 	if scan.view.EmptySpans == nil {
 		return

@@ -74,13 +74,29 @@ func TestScanStartsAtTheFirstRowOfAQueue(t *testing.T) {
 		}
 		// A reader that is some rounds behind skips most of the dead keys too.
 		for _, age := range []int{1, 4} {
-			first, _ := table.cache.SplitSpan(table.index, table.state.Range.Span, timestamps[len(timestamps)-age], isReverse)
+			first := table.cache.FindFirstPart(table.index, table.state.Range.Span, timestamps[len(timestamps)-age], isReverse)
 			skippedID := rowCount * 2 / 3
 			if isReverse {
 				skippedID = rowCount / 3
 			}
 			require.False(t, first.ContainsKey(makeRowKey(skippedID)), "is_reverse=%t age=%d", isReverse, age)
 		}
+	}
+}
+
+func TestScanOfCompactedRowsEndsItsSearchOfDeltaNearby(t *testing.T) {
+	const rowCount = 5000
+	table := &cachedRange{testStore: openMemoryStore(t), state: rangestate.Seal(makeState())}
+	table.commitLocks(table.lockRows(pb.Operation_OPERATION_PUT, 0, rowCount))
+	table.applyEntry(makeSafePointAdvance(table.now + 1))
+	require.NoError(t, table.collectGarbage(&table.state, func() error { return nil }))
+	for _, isReverse := range []bool{false, true} {
+		request := &pb.ScanRequest{Span: table.state.Range.Span, Timestamp: table.now + 1, RowLimit: 1, IsReverse: isReverse}
+		scan := &rowScan{engine: table.engine, view: table.makeView(table.state), request: request, rowLimit: 1}
+		limited, err := scan.limitToExpectedRows(request.Span)
+		require.NoError(t, err)
+		require.False(t, limited.ContainsKey(makeRowKey(rowCount/2)))
+		require.Equal(t, []bool{!isReverse, isReverse}, []bool{limited.ContainsKey(makeRowKey(1)), limited.ContainsKey(makeRowKey(rowCount - 2))})
 	}
 }
 
