@@ -48,6 +48,17 @@ A grouped aggregate of the call itself on one table, a plain output and arithmet
 `JSON_VALID` of a bare number of over 17 digits was 0 in every table definition, because existing entries hold that value. A new key encoding was not needed: a `CHECK` and a stored column have no entry that must be found again, so they now compute MySQL's value.
 An index keeps the old one, which no query reads. A virtual column keeps it for existing rows, and admits no new such row. The same holds for a comparison of the digits above.
 
+## New rejections
+
+Measured with the default seeds of `test/differential` and with `make frameworks`, against MySQL 8.4.2.
+
+| Suite | Statements | Rejected by d859ed1e | Rejected now | Wrong answers before and now |
+|---|---|---|---|---|
+| `TestDifferential` | 9,001 | 1,065 | 1,065 | 0 and 0 |
+| `TestWritesBesideOwnCascades`, with the added lists | 400 | 68 | 75 | 6 and 0 |
+
+The four frameworks print the same as with MySQL. The code that decides these cases did not become shorter: the general checks are about as long as the predictions that they replace.
+
 ## Not changed
 
 A stored -0 is still 0. A field is its own key encoding, so keeping the sign would change every comparison of stored bytes, and an error would reject `0 * -1`.
