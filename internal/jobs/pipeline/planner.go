@@ -55,12 +55,7 @@ func (planner *Planner) ChooseLayout(ctx context.Context, driver *owner.Driver, 
 		}
 		if err = planner.reserveSpace(driver, layout, stores); err == nil {
 			layout.Plan.EstimatedWriteSeconds = layout.EstimateWriteSeconds(stores)
-			stripeCount := layout.ChooseStripeCount(stores)
-			if layout.Plan.HasVolatileRuns && locality.NewTopology(stores, workers).CountSharedHosts() > 0 {
-				// The only copy stays on its worker's host.
-				stripeCount = 1
-			}
-			layout.Plan.StripeCount = uint32(cmp.Or(planner.options.StripeCount, stripeCount))
+			layout.Plan.StripeCount = planner.chooseStripeCount(layout, stores, workers)
 			if layout.NeedsCombine {
 				layout.Plan.PartitionsPerSlice = sizing.ChoosePartitionsPerSlice(layout.Plan)
 			}
@@ -68,6 +63,19 @@ func (planner *Planner) ChooseLayout(ctx context.Context, driver *owner.Driver, 
 		}
 	}
 	return nil, err
+}
+
+// chooseStripeCount returns pb.JobPlan.StripeCount, which is 0 for one stripe, as in an earlier release's plans.
+func (planner *Planner) chooseStripeCount(layout *sizing.Layout, stores []*pb.StoreStatus, workers []*pb.WorkerRegistration) uint32 {
+	stripeCount := planner.options.StripeCount
+	// The only copy of a run stays whole on its worker's host.
+	if stripeCount == 0 && (!layout.Plan.HasVolatileRuns || locality.NewTopology(stores, workers).CountSharedHosts() == 0) {
+		stripeCount = layout.ChooseStripeCount(stores)
+	}
+	if stripeCount == 1 {
+		return 0
+	}
+	return uint32(stripeCount)
 }
 
 // reserveSpace estimates layout beside the other jobs. If it fits, all later checks account for it.
