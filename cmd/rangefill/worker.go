@@ -23,7 +23,7 @@ func newWorkerCommand() *cobra.Command {
 	flags := command.Flags()
 	addByteSizeFlag(command, &options.MemoryBytes, "memory-bytes", "memory budget (default 1GiB, at most 3/4 of the available memory)")
 	flags.IntVar(&options.SlotCount, "slots", 0, "subtasks that run at once (default: from the cores and the memory budget)")
-	flags.Uint64Var(&options.CheckpointRowLimit, "checkpoint-rows", 0, "most rows between two checkpoints (default: from the table, at most 4 million)")
+	flags.Uint64Var(&options.CheckpointRowLimit, "checkpoint-rows", 0, "most rows between two checkpoints (default: 4 million, and up to 16 million in a very large table)")
 	flags.Uint64Var(&options.SubtaskRowCount, "subtask-rows", 0, "rows per subtask (default: from the table and the workers)")
 	flags.IntVar(&options.MaxMergeWidth, "merge-width", 0, "most runs that one merge reads (default: from the table)")
 	flags.IntVar(&options.RunCopyCount, "run-copies", 2, "2 = two copies of each sorted run; 1 = one unsynced copy, whose rows are scanned again if its store dies")

@@ -3,31 +3,38 @@ package jobs
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
-	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/jobs/owner"
 	"rangefill/internal/jobs/queue"
 	"rangefill/internal/jobs/sizing"
-	"rangefill/internal/rpc/pb"
 )
 
+func countSubtasks(status *queue.JobStatus, phase string) int {
+	return len(slices.DeleteFunc(slices.Clone(status.Subtasks), func(subtask queue.SubtaskStatus) bool { return subtask.Phase != phase }))
+}
+
 func TestScanOfLargeJobStartsBeforeIngestSubtasksExist(t *testing.T) {
-	const subtaskRowCount = 10
-	runWithCluster(t, subtaskRowCount*(2*owner.MaxPageOperationCount+10), func(t *testing.T, cluster *fakeCluster) {
-		cluster.startWorker(16, sizing.Options{SubtaskRowCount: subtaskRowCount})
+	const subtaskRowCount, partitionCount = 10, 3*owner.MaxPageOperationCount + 10
+	runWithCluster(t, subtaskRowCount*partitionCount, func(t *testing.T, cluster *fakeCluster) {
+		cluster.writeDelay = time.Second
+		cluster.startWorker(1, sizing.Options{SubtaskRowCount: subtaskRowCount})
 		jobID := cluster.submitBuild("by_value")
-		var subtaskCounts []uint64
-		require.NoError(t, cluster.metadata.Watch(t.Context(), queue.MakeJobKey(jobID), 1, func(changes []metakv.Entry) bool {
-			for _, change := range changes {
-				job := &pb.Job{}
-				require.NoError(t, job.UnmarshalVT(change.Value))
-				subtaskCounts = slices.Compact(append(subtaskCounts, job.SubtaskCount))
-			}
-			return len(subtaskCounts) < 3
-		}))
-		require.EqualValues(t, cluster.rowCount/subtaskRowCount, subtaskCounts[2]-subtaskCounts[1], "the ingest subtasks")
-		cluster.waitForPublic(jobID)
+		status := cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return len(status.ActiveSubtasks) > 0 })
+		require.GreaterOrEqual(t, countSubtasks(status, "scan"), partitionCount)
+		require.Zero(t, countSubtasks(status, "ingest"))
+		status = cluster.waitForStatus(jobID, func(status *queue.JobStatus) bool { return countSubtasks(status, "ingest") > 0 })
+		require.Equal(t, partitionCount, countSubtasks(status, "ingest"))
+		require.Equal(t, "scan", status.Phase)
+	})
+}
+
+func TestIngestSubtasksFollowAScanThatEndsBeforeTheFirstInspection(t *testing.T) {
+	const subtaskRowCount = 10
+	runWithCluster(t, subtaskRowCount*(owner.MaxPageOperationCount/2+1), func(t *testing.T, cluster *fakeCluster) {
+		cluster.startWorker(16, sizing.Options{SubtaskRowCount: subtaskRowCount})
+		require.Less(t, cluster.waitForPublic(cluster.submitBuild("by_value")).ElapsedSeconds, owner.SupervisionInterval.Seconds())
 	})
 }

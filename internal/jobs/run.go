@@ -56,7 +56,7 @@ type Options struct {
 	MemoryBytes uint64
 	// SlotCount is the number of subtasks that run at once. 0 = derived from cores, memory and the row limit.
 	SlotCount int
-	// CheckpointRowLimit bounds the uncommitted rows of a subtask. 0 = 4 million.
+	// CheckpointRowLimit bounds the uncommitted rows of a subtask. 0 = 4 million, or more if that saves a level of the shuffle.
 	CheckpointRowLimit uint64
 	// SubtaskRowCount is the approximate number of rows per subtask. 0 = derived from the table and the slots.
 	SubtaskRowCount uint64

@@ -88,8 +88,13 @@ func interleaveSubtasks(subtasks []*pb.Subtask, stripeCount int) (interleaved []
 // and finally moves the job to JOB_STEP_SEAL. bisectScan splits slow scan subtasks.
 func SuperviseSubtasks(ctx context.Context, driver *owner.Driver, bisectScan owner.Bisector) error {
 	// needsRunWork is true if no subtask will make the runs ready for ingest.
-	var isDone, needsRunWork bool
+	var lacksIngests, isDone, needsRunWork bool
 	current, err := driver.WaitForSnapshot(ctx, func(job *queue.Job) bool {
+		// The write of the ingest subtasks fails the claim requests in flight, so it waits for the first inspection.
+		lacksIngests = !slices.ContainsFunc(job.GetSubtasks(), func(subtask queue.Subtask) bool { return subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST })
+		if lacksIngests {
+			return !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN)
+		}
 		// Once every record is ingested, a lost run no longer matters.
 		isDone = !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_INGEST)
 		needsRunWork = !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_SCAN) && !job.HasUnfinished(pb.SubtaskKind_SUBTASK_KIND_COMBINE) && !job.IsReadyToIngest()
@@ -98,7 +103,7 @@ func SuperviseSubtasks(ctx context.Context, driver *owner.Driver, bisectScan own
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(current.Subtasks, func(subtask queue.Subtask) bool { return subtask.Kind == pb.SubtaskKind_SUBTASK_KIND_INGEST }) {
+	if lacksIngests {
 		ingests, err := makeIngestSubtasks(ctx, driver)
 		if err != nil {
 			return err
