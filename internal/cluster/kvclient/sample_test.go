@@ -73,7 +73,7 @@ func TestSampleLimitsOnlyConcurrentLargeResponses(t *testing.T) {
 	const requestCount, maxBufferedBytes = 4 * sampleParallelism, 1 << 20
 	for name, testCase := range map[string]struct {
 		blockBytes, expectedRowBytes uint64
-		expectedRoundTripCount       time.Duration
+		expectedRoundTripCount       int
 	}{
 		"small rows":            {100, 100, 1},
 		"unexpected large rows": {maxBufferedBytes, 0, 1 + requestCount/sampleParallelism},
@@ -89,7 +89,7 @@ func TestSampleLimitsOnlyConcurrentLargeResponses(t *testing.T) {
 				blockCount, startTime := 0, time.Now()
 				require.NoError(t, client.SampleRows(t.Context(), estimates, options, func([]byte) error { blockCount++; return nil }))
 				require.Equal(t, requestCount, blockCount)
-				require.Equal(t, testCase.expectedRoundTripCount*sampleRoundTrip, time.Since(startTime))
+				require.Equal(t, time.Duration(testCase.expectedRoundTripCount)*sampleRoundTrip, time.Since(startTime))
 			})
 		})
 	}

@@ -22,8 +22,8 @@ const (
 
 // GetHeartbeatInterval returns the time between two heartbeats of a worker.
 func GetHeartbeatInterval(workerCount int) time.Duration {
-	count := time.Duration(workerCount)
-	return max(min(count*heartbeatIntervalPerWorker, steadyHeartbeatInterval), count*minHeartbeatIntervalPerWorker, minHeartbeatInterval)
+	interval := min(time.Duration(workerCount)*heartbeatIntervalPerWorker, steadyHeartbeatInterval)
+	return max(interval, time.Duration(workerCount)*minHeartbeatIntervalPerWorker, minHeartbeatInterval)
 }
 
 // GetNextMissedLimit returns how many heartbeats a worker may miss after it has lost a lease that lasted
