@@ -53,6 +53,7 @@ it was written; [docs/](../docs/) describes the current product.
 
 ## Transactions and SQL
 
+- [explicit-transactions](explicit-transactions.md): the round trips between `BEGIN` and `COMMIT`.
 - [commit-request](commit-request.md): the packages of a transaction, and one file for each commit protocol.
 - [lost-updates](lost-updates.md): one rule against lost updates, whatever key a row has.
 - [row-origins](row-origins.md): its predecessor, which traced a row through changes of its primary key.

@@ -75,6 +75,8 @@ type Workload struct {
 	CommitsChildAfterParentTimestamp bool
 	// ReplacesLocks runs runLockReplacements. It requires SessionCount = 0.
 	ReplacesLocks bool
+	// CurrentRowProbability is that of runCurrentRowStatements.
+	CurrentRowProbability float64
 	// RacesIndexDrops runs runIndexDropRaces.
 	RacesIndexDrops bool
 	// MovesRows changes the primary keys of a second table's rows, beside transactions that increment them.
@@ -253,6 +255,7 @@ type Statistics struct {
 	RewriteCount, RewriteRollbackCount, CopiedWriteCount                              int
 	AbandonedForwardCount, ResolvedForwardCount                                       int
 	BackupCount, DroppedTableBackupCount, RestoreCount, IsolatedLockCount             int
+	CurrentRowCount                                                                   int
 	IncrementCount, MovedWriteCount, PastComparisonCount, InterruptedScanCount        int
 	ReadVersionCount, BinlogComparisonCount                                           int
 	StepCount, SimulatedSeconds                                                       int

@@ -338,6 +338,14 @@ var scenarios = map[string]scenario{
 		},
 		getCounts: func(total Statistics) []int { return []int{total.InteractiveCommitCount, total.GapCheckCount} },
 	},
+	"current_rows": {
+		faults: Faults{FaultInterval: 700 * time.Millisecond, DeposedLeaderWeight: 6, StoreWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.1, DuplicateProbability: 0.02},
+		adjust: func(config *Config) {
+			config.CurrentRowProbability, config.LargeTransactionProbability = 0.5, 0
+			config.StoreCount, config.RowCount, config.SessionCount, config.FaultDuration = 3, 8, 6, 10*time.Second
+		},
+		getCounts: func(total Statistics) []int { return []int{total.CurrentRowCount} },
+	},
 	"serial_order": {
 		faults: Faults{FaultInterval: time.Second, GatewayWeight: 1, DeposedLeaderWeight: 1, ChurnInterval: time.Second, LatePrewriteProbability: 0.02, DuplicateProbability: 0.02},
 		adjust: func(config *Config) {

@@ -97,6 +97,8 @@ func (gateway *gateway) runRandomTransaction(ctx context.Context) {
 		gateway.runLockingTransaction(ctx)
 	case world.config.SerialProbability > 0 && world.drawChance(world.config.SerialProbability):
 		gateway.runSerialTransaction(ctx)
+	case world.drawChance(world.config.CurrentRowProbability):
+		gateway.runCurrentRowStatements(ctx)
 	case world.drawChance(world.config.InteractiveProbability):
 		gateway.runInteractive(ctx)
 	case choice < 7:

@@ -44,7 +44,9 @@ func (client *Client) tryConfirmedRead(call *rangeCall, request *pb.KVRequest) (
 	}
 	leaderHeader, followerHeader := descriptor.MakeHeader(), descriptor.MakeHeader()
 	leaderHeader.PeerStoreId, followerHeader.PeerStoreId = followerID, call.storeID
-	read := client.startRequest(call.ctx, call.storeID, &pb.KVRequest{Header: leaderHeader, Request: request.Request})
+	read := client.startRequest(call.ctx, call.storeID, &pb.KVRequest{
+		Header: leaderHeader, Request: request.Request, RowLockOwner: request.RowLockOwner, RowHoldMilliseconds: request.RowHoldMilliseconds, RowLock: request.RowLock,
+	})
 	confirmation := client.startRequest(call.ctx, followerID, &pb.KVRequest{Header: followerHeader, Request: confirmLeaderRequest})
 	response, err := read.waitForResponse(call.ctx)
 	if response.GetLeadership() == nil {

@@ -44,6 +44,8 @@ type LockRequest struct {
 	IsNonblocking bool
 	// ReadsRows adds the rows to the response, which otherwise has only their conflict timestamp.
 	ReadsRows bool
+	// ConfirmedTimestamp is as in pb.GetRequest.
+	ConfirmedTimestamp uint64
 	// Waiter, whose stores LockFirstRange fills in, is as in pb.RowLockOptions.
 	Waiter *pb.LockWaiter
 }
@@ -66,11 +68,12 @@ func (client *Client) LockFirstRange(ctx context.Context, owner *RowOwner, reque
 	if rest = request; request.Span != nil {
 		request.Keys = [][]byte{request.Span.StartKey}
 	}
-	call, operation := &rangeCall{target: routingKey{key: request.Keys[0]}}, KeyOperation{Keys: request.Keys}
+	call, operation := &rangeCall{target: routingKey{key: request.Keys[0]}, asksFollower: request.ConfirmedTimestamp != 0}, KeyOperation{Keys: request.Keys}
 	call.buildRequest = func(current route) *pb.KVRequest {
 		owner.addStore(call.storeID)
 		keyCount := operation.findBatchEnd(current, 0, len(request.Keys))
 		sent := makeLatestRead(request.Keys[:keyCount], !request.ReadsRows)
+		sent.GetGet().ConfirmedTimestamp = request.ConfirmedTimestamp
 		sent.RowLockOwner, sent.RowHoldMilliseconds, rest.Keys = owner.ID, uint32(owner.LeaseDuration.Milliseconds()), request.Keys[keyCount:]
 		if request.Waiter == nil && request.Mode == pb.LockMode_LOCK_MODE_EXCLUSIVE && !request.IsNonblocking && request.Span == nil {
 			return sent

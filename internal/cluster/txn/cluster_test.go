@@ -21,6 +21,7 @@ import (
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
 	"rangefill/internal/cluster/metakv"
+	"rangefill/internal/cluster/node"
 	"rangefill/internal/cluster/txn"
 	"rangefill/internal/encoding/keys"
 	"rangefill/internal/operator/localcluster"
@@ -130,8 +131,9 @@ func (fixture *fixture) abandonCommit(primaryKey []byte, isCommitted bool, locke
 	}
 }
 
-func startCluster(t testing.TB) *metaclient.Client {
-	meta := clustertest.ConnectMeta(t, clustertest.Start(t, localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1}))
+func startCluster(t testing.TB, metaFlags ...string) *metaclient.Client {
+	config := localcluster.Config{MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 1, Flags: map[node.Role][]string{node.RoleMeta: metaFlags}}
+	meta := clustertest.ConnectMeta(t, clustertest.Start(t, config))
 	require.NoError(t, meta.LoadVersion(t.Context()))
 	return meta
 }

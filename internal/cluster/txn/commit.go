@@ -87,8 +87,10 @@ func (transaction *Transaction) finishReads(ctx context.Context, writes buffer.W
 	}
 	reader := transaction.makeReader()
 	commonTimestamp, err := reads.FindCommonTimestamp(ctx, reader, writes)
-	if err == nil && transaction.interactive != nil {
-		err = transaction.interactive.snapshotRows.CheckOverwrittenRows(ctx, reader, writes)
+	if state := transaction.interactive; err == nil && state != nil {
+		// A row that was read may have left its key after a timestamp that later statements have kept.
+		latestReader := isolation.Reader{Scope: reader.Scope, Timestamp: max(reader.Timestamp, state.checkedTimestamp)}
+		err = state.snapshotRows.CheckOverwrittenRows(ctx, latestReader, writes)
 	}
 	if err != nil {
 		return nil, err

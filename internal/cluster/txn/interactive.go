@@ -1,12 +1,14 @@
 package txn
 
 // An interactive transaction has several statements, between which its client acts. Each statement reads the latest
-// commits at a timestamp of its own, and the last of those is the start timestamp of the commit. A written or locked
+// commits at a timestamp of its own, unless its rows are unchanged since the previous one (current_rows.go),
+// and the last of those is the start timestamp of the commit. A written or locked
 // key conflicts with every version since the timestamp of the statement that first buffered it. See journal/latest-reads.md.
 
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
@@ -33,9 +35,14 @@ type interactiveState struct {
 	lockedTimestamp uint64
 	// reusedTimestamp is set by ReuseTimestamp for the current statement.
 	reusedTimestamp uint64
-	beginUptime     time.Duration
-	snapshotRows    isolation.SnapshotRows
-	passedRows      passedRows
+	// nextID, unless zero, was issued and checked during the current statement, which has not needed it yet.
+	nextID operation.TransactionID
+	// checkedTimestamp is the greatest timestamp of a nextID.
+	checkedTimestamp uint64
+	current          currentRows
+	beginUptime      time.Duration
+	snapshotRows     isolation.SnapshotRows
+	passedRows       passedRows
 }
 
 // BeginInteractive starts an interactive transaction and its first statement. checkTimestamp, whose error
@@ -53,6 +60,11 @@ func (client *Client) BeginInteractive(ctx context.Context, checkTimestamp func(
 // acknowledged. It is not called concurrently with another method or while an Iterator is in use.
 func (transaction *Transaction) BeginStatement() {
 	if state := transaction.interactive; state != nil {
+		isRepeated := errors.Is(state.current.err, ErrStatementOutdated)
+		if isRepeated {
+			transaction.latestReads.DiscardStatement()
+		}
+		state.nextID, state.current = operation.TransactionID{}, currentRows{isDisabled: isRepeated}
 		transaction.latestReads.FinishStatement(transaction.GetStartTimestamp(), transaction.buffered.Writes)
 		state.reusedTimestamp, state.passedRows = 0, passedRows{}
 		state.snapshotRows.FinishStatement()
@@ -89,7 +101,8 @@ func (transaction *Transaction) RequireMinTimestamp(minTimestamp uint64) error {
 // expireStatementTimestamp gives the statement a new timestamp, or returns ErrStatementOutdated if it has read.
 func (transaction *Transaction) expireStatementTimestamp() error {
 	state := transaction.interactive
-	if state.isTimestampExpired = true; !state.hasStatementRead {
+	state.isTimestampExpired, state.nextID, state.current.isDisabled = true, operation.TransactionID{}, true
+	if len(state.current.invalidateRows()) == 0 && !state.hasStatementRead {
 		return nil
 	}
 	transaction.latestReads.DiscardStatement()
@@ -144,15 +157,22 @@ func (view View) GetTimestamp(ctx context.Context) (uint64, error) {
 func (transaction *Transaction) takeStatementTimestamp(ctx context.Context) error {
 	ctx, cancel := transaction.scope.MakeContext(ctx)
 	defer cancel()
-	issued, err := transaction.client.environment.Oracle.IssueID(ctx)
+	issued, err := transaction.interactive.nextID, error(nil)
+	if issued.IsZero() {
+		issued, err = transaction.client.environment.Oracle.IssueID(ctx)
+	}
 	if err != nil {
 		return fmt.Errorf("get a read timestamp: %w", err)
 	}
-	return transaction.setStatementTimestamp(issued)
+	return transaction.setStatementTimestamp(ctx, issued)
 }
 
-func (transaction *Transaction) setStatementTimestamp(issued operation.TransactionID) error {
+func (transaction *Transaction) setStatementTimestamp(ctx context.Context, issued operation.TransactionID) error {
+	transaction.interactive.nextID = operation.TransactionID{}
 	if err := transaction.interactive.checkTimestamp(issued.GetTimestamp()); err != nil {
+		return err
+	}
+	if err := transaction.confirmCurrentRows(ctx, issued); err != nil {
 		return err
 	}
 	transaction.interactive.isTimestampExpired = false

@@ -19,7 +19,8 @@ import (
 
 func TestParallelCommit(t *testing.T) {
 	t.Parallel()
-	meta := startCluster(t)
+	// The first garbage collection, after half of the retention, would resolve the locks that a subtest has left.
+	meta := startCluster(t, "--gc-retention=1h")
 	for name, run := range map[string]func(*testing.T, *onePhaseFixture){
 		"an acknowledged commit is recovered from its locks":  testRecoveredCommit,
 		"a dropped index does not undo a commit":              testDroppedSecondaryKey,

@@ -30,7 +30,7 @@ func (view View) recordPassedRow(rowKey []byte) {
 	transaction.mutex.Lock()
 	defer transaction.mutex.Unlock()
 	buffered, _ := transaction.buffered.Get(rowKey)
-	if !buffered.IsRow || view.isSnapshot && state.snapshotRows.Timestamp <= buffered.ReadTimestamp {
+	if !buffered.IsRow || view.isSnapshot && state.snapshotRows.Timestamp <= buffered.ReadTimestamp || view == transaction.View && state.current.useProof(buffered) {
 		return
 	}
 	if state.passedRows.byKey == nil {

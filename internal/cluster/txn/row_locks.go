@@ -39,8 +39,11 @@ func (transaction *Transaction) LockRows(ctx context.Context, rowKeys [][]byte, 
 		return transaction.lockSpeculativeRow(ctx, rowKeys, options)
 	}
 	request := kvclient.LockRequest{Mode: options.getMode(), IsNonblocking: options.IsNonblocking}
+	if len(rowKeys) == 1 && transaction.mayReadWithLock(rowKeys[0], request.Mode) {
+		request.ReadsRows, request.ConfirmedTimestamp = true, transaction.GetStartTimestamp()
+	}
 	for _, key := range rowKeys {
-		if !transaction.rowLocks.HoldsRow(key, request.Mode) {
+		if request.ReadsRows || !transaction.rowLocks.HoldsRow(key, request.Mode) {
 			request.Keys = append(request.Keys, bytes.Clone(key))
 		}
 	}
@@ -131,14 +134,21 @@ func (transaction *Transaction) lockStatementRows(ctx context.Context, request k
 	if err != nil {
 		return err
 	}
+	isCurrent := transaction.recordCurrentRow(request, result)
 	if state.lockedTimestamp = max(state.lockedTimestamp, result.ConflictTimestamp); state.isTimestampExpired {
 		ctx, cancel := transaction.scope.MakeContext(ctx)
 		defer cancel()
 		issued, err := transaction.client.environment.Oracle.ReceiveID(ctx, waitForTimestamp)
-		if err != nil || result.ConflictTimestamp > issued.GetTimestamp() {
+		switch state.nextID = (operation.TransactionID{}); {
+		case err != nil || result.ConflictTimestamp > issued.GetTimestamp():
 			return err
+		case isCurrent:
+			// The schema leases must still be valid.
+			state.nextID, state.checkedTimestamp = issued, issued.GetTimestamp()
+			return state.checkTimestamp(issued.GetTimestamp())
+		default:
+			return transaction.setStatementTimestamp(ctx, issued)
 		}
-		return transaction.setStatementTimestamp(issued)
 	}
 	if state.isTimestampExpired = result.ConflictTimestamp > transaction.GetStartTimestamp(); !state.isTimestampExpired || !state.hasStatementRead {
 		return nil

@@ -123,6 +123,11 @@ func (view View) readStoredKeys(ctx context.Context, sortedKeys [][]byte) ([]*pb
 			view.recordPassedRow(sortedKeys[0])
 			return pairs, nil
 		}
+		if pairs, timestamp, isFound := transaction.useCurrentRow(sortedKeys[0]); isFound {
+			transaction.recordStoredRead()
+			transaction.cacheLockedRows(timestamp, sortedKeys, pairs)
+			return pairs, nil
+		}
 	}
 	transaction.recordStoredRead()
 	timestamp, err := view.GetTimestamp(ctx)

@@ -95,6 +95,9 @@ func (transaction *Transaction) addWrite(added buffer.Write) error {
 		return ErrFinished
 	}
 	timestamp := transaction.GetStartTimestamp()
+	if transaction.interactive != nil {
+		transaction.interactive.current.hasWrite = true
+	}
 	if state := transaction.interactive; state != nil && added.IsRow && added.ReadTimestamp == 0 {
 		added.ReadTimestamp = min(transaction.getStatementTimestamp(), cmp.Or(state.snapshotRows.FindRead(added.Key), timestamp))
 	}

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 
 	"github.com/dolthub/go-mysql-server/sql"
 
@@ -56,6 +57,12 @@ func (editor *editor) applyChanges(ctx *sql.Context) error {
 func (editor *editor) writeChanges(ctx *sql.Context) error {
 	var checks []uniqueCheck
 	started, rollbacks := editor.statement.transaction.started, editor.statement.getRollbacks()
+	// The search for a duplicate needs a new timestamp, and taking it after a write would repeat the statement.
+	if !editor.statement.transaction.isAutocommit && editor.mayAddUniqueValue() {
+		if _, err := started.GetTimestamp(ctx); err != nil {
+			return err
+		}
+	}
 	rollbacks.refreshForGuards(ctx, editor.schema)
 	for _, change := range editor.changes {
 		previousBytes := started.GetMemoryBytes()
@@ -87,6 +94,13 @@ func (editor *editor) writeChanges(ctx *sql.Context) error {
 		return err
 	}
 	return rollbacks.filterRejection(ctx, editor.writeTarget(ctx), editor.schema.isChangedBy)
+}
+
+func (editor *editor) mayAddUniqueValue() bool {
+	columnIndexes := editor.schema.listUniqueColumns()
+	return len(columnIndexes) > 0 && slices.ContainsFunc(editor.changes, func(change *rowChange) bool {
+		return change.after != nil && (change.before == nil || !hasEqualFields(change.before, change.after, columnIndexes))
+	})
 }
 
 func (editor *editor) lockGuards(ctx context.Context) error {

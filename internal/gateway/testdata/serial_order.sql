@@ -466,3 +466,12 @@ UPDATE posts SET id = id + 6 WHERE id = 3
 SELECT n FROM posts WHERE id = 2 => 11
 UPDATE posts SET n = 12 WHERE id = 9
 COMMIT => error 1213
+
+-- So does one that leaves its former key only after the timestamp that the write keeps.
+BEGIN
+SELECT n FROM posts WHERE id = 3 => 111
+b> INSERT INTO posts (id, n) VALUES (4, 211)
+SELECT COUNT(*) FROM bins WHERE v < 0 FOR UPDATE => 0
+b> DELETE FROM posts WHERE id = 3
+UPDATE posts SET n = 112 WHERE id = 4
+COMMIT => error 1213

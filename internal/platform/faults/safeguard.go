@@ -189,6 +189,18 @@ const (
 	BinlogSchemaOrder Safeguard = "binlog_schema_order"
 )
 
+// The safeguards of journal/explicit-transactions.md.
+const (
+	// Without CurrentRowLeadership, a leader returns a row with its lock although it may be deposed.
+	CurrentRowLeadership Safeguard = "current_row_leadership"
+	// Without CurrentRowTracking, the timestamp cache ignores that read.
+	CurrentRowTracking Safeguard = "current_row_tracking"
+	// Without CurrentRowConfirmation, a statement combines that row with reads at a later timestamp.
+	CurrentRowConfirmation Safeguard = "current_row_confirmation"
+	// Without CurrentRowWrite, a statement reads at a later timestamp than that of its own writes.
+	CurrentRowWrite Safeguard = "current_row_write"
+)
+
 // The safeguards of journal/lost-updates.md and journal/serial-order.md.
 const (
 	// Without MovedRowCheck, a write ignores that the snapshot has shown its row under another primary key.

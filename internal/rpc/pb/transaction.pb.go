@@ -657,7 +657,9 @@ type KVResponse struct {
 	// get or scan with pending_writes: the read has passed a lock whose outcome is unknown.
 	HasPendingWrite bool `protobuf:"varint,32,opt,name=has_pending_write,json=hasPendingWrite,proto3" json:"has_pending_write,omitempty"`
 	// get with history_timestamp: in request order.
-	Replacements  []*Replacement `protobuf:"bytes,33,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	Replacements []*Replacement `protobuf:"bytes,33,rep,name=replacements,proto3" json:"replacements,omitempty"`
+	// get with confirmed_timestamp: the latest versions are also those at that timestamp.
+	IsCurrent     bool `protobuf:"varint,34,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -830,6 +832,13 @@ func (x *KVResponse) GetReplacements() []*Replacement {
 		return x.Replacements
 	}
 	return nil
+}
+
+func (x *KVResponse) GetIsCurrent() bool {
+	if x != nil {
+		return x.IsCurrent
+	}
+	return false
 }
 
 // Replacement is a version that has deleted the row of a key, or that has Mutation.origin.
@@ -1318,8 +1327,10 @@ type GetRequest struct {
 	ForcedListTimestamp uint64 `protobuf:"varint,12,opt,name=forced_list_timestamp,json=forcedListTimestamp,proto3" json:"forced_list_timestamp,omitempty"`
 	// With is_versions_only, and if not 0: the response has the newest replacement of each key that has one above this timestamp.
 	HistoryTimestamp uint64 `protobuf:"varint,13,opt,name=history_timestamp,json=historyTimestamp,proto3" json:"history_timestamp,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// With is_unconfirmed, and if not 0: the read is confirmed after all, and counts as one at this timestamp. A store of cluster version 7 ignores it.
+	ConfirmedTimestamp uint64 `protobuf:"varint,14,opt,name=confirmed_timestamp,json=confirmedTimestamp,proto3" json:"confirmed_timestamp,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *GetRequest) Reset() {
@@ -1418,6 +1429,13 @@ func (x *GetRequest) GetForcedListTimestamp() uint64 {
 func (x *GetRequest) GetHistoryTimestamp() uint64 {
 	if x != nil {
 		return x.HistoryTimestamp
+	}
+	return 0
+}
+
+func (x *GetRequest) GetConfirmedTimestamp() uint64 {
+	if x != nil {
+		return x.ConfirmedTimestamp
 	}
 	return 0
 }
@@ -2979,7 +2997,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
 	"\vis_deferred\x18\x14 \x01(\bR\n" +
 	"isDeferredB\t\n" +
-	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xba\a\n" +
+	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd9\a\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -3005,7 +3023,9 @@ const file_transaction_proto_rawDesc = "" +
 	"\fversion_page\x18< \x01(\v2\x16.rangefill.VersionPageR\vversionPage\x12H\n" +
 	"\x0fpolled_versions\x18= \x01(\v2\x1f.rangefill.PollVersionsResponseR\x0epolledVersions\x12*\n" +
 	"\x11has_pending_write\x18  \x01(\bR\x0fhasPendingWrite\x12:\n" +
-	"\freplacements\x18! \x03(\v2\x16.rangefill.ReplacementR\freplacementsJ\x04\b\x11\x10\x12\"i\n" +
+	"\freplacements\x18! \x03(\v2\x16.rangefill.ReplacementR\freplacements\x12\x1d\n" +
+	"\n" +
+	"is_current\x18\" \x01(\bR\tisCurrentJ\x04\b\x11\x10\x12\"i\n" +
 	"\vReplacement\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1d\n" +
@@ -3039,7 +3059,7 @@ const file_transaction_proto_rawDesc = "" +
 	"isComplete\"2\n" +
 	"\bKeyValue\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\fR\x05value\"\xa6\x03\n" +
+	"\x05value\x18\x02 \x01(\fR\x05value\"\xd7\x03\n" +
 	"\n" +
 	"GetRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12\x12\n" +
@@ -3051,7 +3071,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x0fincludes_shares\x18\a \x01(\bR\x0eincludesShares\x12?\n" +
 	"\x0epending_writes\x18\b \x01(\x0e2\x18.rangefill.PendingWritesR\rpendingWrites\x122\n" +
 	"\x15forced_list_timestamp\x18\f \x01(\x04R\x13forcedListTimestamp\x12+\n" +
-	"\x11history_timestamp\x18\r \x01(\x04R\x10historyTimestamp\"\xd2\x02\n" +
+	"\x11history_timestamp\x18\r \x01(\x04R\x10historyTimestamp\x12/\n" +
+	"\x13confirmed_timestamp\x18\x0e \x01(\x04R\x12confirmedTimestamp\"\xd2\x02\n" +
 	"\vScanRequest\x12\x1c\n" +
 	"\ttimestamp\x18\x01 \x01(\x04R\ttimestamp\x12#\n" +
 	"\x04span\x18\x02 \x01(\v2\x0f.rangefill.SpanR\x04span\x12\x1b\n" +

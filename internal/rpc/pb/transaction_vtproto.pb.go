@@ -215,6 +215,7 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.VersionPage = m.VersionPage.CloneVT()
 	r.PolledVersions = m.PolledVersions.CloneVT()
 	r.HasPendingWrite = m.HasPendingWrite
+	r.IsCurrent = m.IsCurrent
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -458,6 +459,7 @@ func (m *GetRequest) CloneVT() *GetRequest {
 	r.PendingWrites = m.PendingWrites
 	r.ForcedListTimestamp = m.ForcedListTimestamp
 	r.HistoryTimestamp = m.HistoryTimestamp
+	r.ConfirmedTimestamp = m.ConfirmedTimestamp
 	if rhs := m.Keys; rhs != nil {
 		tmpContainer := make([][]byte, len(rhs))
 		for k, v := range rhs {
@@ -1588,6 +1590,9 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 			}
 		}
 	}
+	if this.IsCurrent != that.IsCurrent {
+		return false
+	}
 	if !this.VersionPage.EqualVT(that.VersionPage) {
 		return false
 	}
@@ -1859,6 +1864,9 @@ func (this *GetRequest) EqualVT(that *GetRequest) bool {
 		return false
 	}
 	if this.HistoryTimestamp != that.HistoryTimestamp {
+		return false
+	}
+	if this.ConfirmedTimestamp != that.ConfirmedTimestamp {
 		return false
 	}
 	return string(this.unknownFields) == string(that.unknownFields)
@@ -3096,6 +3104,18 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		i--
 		dAtA[i] = 0xe2
 	}
+	if m.IsCurrent {
+		i--
+		if m.IsCurrent {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x90
+	}
 	if len(m.Replacements) > 0 {
 		for iNdEx := len(m.Replacements) - 1; iNdEx >= 0; iNdEx-- {
 			size, err := m.Replacements[iNdEx].MarshalToSizedBufferVT(dAtA[:i])
@@ -3733,6 +3753,11 @@ func (m *GetRequest) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 	if m.unknownFields != nil {
 		i -= len(m.unknownFields)
 		copy(dAtA[i:], m.unknownFields)
+	}
+	if m.ConfirmedTimestamp != 0 {
+		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.ConfirmedTimestamp))
+		i--
+		dAtA[i] = 0x70
 	}
 	if m.HistoryTimestamp != 0 {
 		i = protohelpers.EncodeVarint(dAtA, i, uint64(m.HistoryTimestamp))
@@ -5511,6 +5536,9 @@ func (m *KVResponse) SizeVT() (n int) {
 			n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
 		}
 	}
+	if m.IsCurrent {
+		n += 3
+	}
 	if m.VersionPage != nil {
 		l = m.VersionPage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -5722,6 +5750,9 @@ func (m *GetRequest) SizeVT() (n int) {
 	}
 	if m.HistoryTimestamp != 0 {
 		n += 1 + protohelpers.SizeOfVarint(uint64(m.HistoryTimestamp))
+	}
+	if m.ConfirmedTimestamp != 0 {
+		n += 1 + protohelpers.SizeOfVarint(uint64(m.ConfirmedTimestamp))
 	}
 	n += len(m.unknownFields)
 	return n
@@ -7662,6 +7693,26 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 				return err
 			}
 			iNdEx = postIndex
+		case 34:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsCurrent", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsCurrent = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionPage", wireType)
@@ -9049,6 +9100,25 @@ func (m *GetRequest) UnmarshalVT(dAtA []byte) error {
 				b := dAtA[iNdEx]
 				iNdEx++
 				m.HistoryTimestamp |= uint64(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+		case 14:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field ConfirmedTimestamp", wireType)
+			}
+			m.ConfirmedTimestamp = 0
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				m.ConfirmedTimestamp |= uint64(b&0x7F) << shift
 				if b < 0x80 {
 					break
 				}

@@ -12,6 +12,7 @@ import (
 	"rangefill/internal/platform/faults"
 	"rangefill/internal/rpc/pb"
 	"rangefill/internal/store/mvcc"
+	"rangefill/internal/store/rangestate"
 	"rangefill/internal/store/replica"
 	"rangefill/internal/store/timestampcache"
 )
@@ -52,13 +53,20 @@ func (service *Service) makeOperation(request *pb.KVRequest) (operation kvOperat
 		operation.evaluate = func(view mvcc.View) (*pb.KVResponse, error) {
 			view.IncludesShares = body.Get.IncludesShares ||
 				body.Get.IsUnconfirmed && request.RowLock.GetMode() == pb.LockMode_LOCK_MODE_EXCLUSIVE && !faults.IsDisabled(faults.ShareReport)
-			return service.engine.Get(view, body.Get)
+			response, err := service.engine.Get(view, body.Get)
+			if timestamp := body.Get.ConfirmedTimestamp; timestamp != 0 && err == nil {
+				response.IsCurrent = response.ConflictTimestamp <= timestamp && len(response.Locks) == 0 && rangestate.CheckReadTimestamp(view.State, timestamp) == nil
+			}
+			return response, err
 		}
 		operation.waitTimestamp, operation.isInline = body.Get.Timestamp, len(body.Get.Keys) <= maxInlineKeyCount && body.Get.HistoryTimestamp == 0
-		if body.Get.IsUnconfirmed {
-			operation.mode = replica.ReadFromPresumedLeader
-		} else {
+		switch {
+		case !body.Get.IsUnconfirmed:
 			operation.scope = timestampcache.Scope{Timestamp: body.Get.Timestamp, Keys: body.Get.Keys}
+		case body.Get.ConfirmedTimestamp == 0 || faults.IsDisabled(faults.CurrentRowLeadership):
+			operation.mode = replica.ReadFromPresumedLeader
+		case !faults.IsDisabled(faults.CurrentRowTracking):
+			operation.scope = timestampcache.Scope{Timestamp: body.Get.ConfirmedTimestamp, Keys: body.Get.Keys}
 		}
 	case *pb.KVRequest_GetCurrent:
 		// The view is confirmed. The flag makes the engine report the version's timestamp and every lock.

@@ -51,13 +51,6 @@ func (failures readFailures) addFailures(addedCount int, beginUptime, uptime tim
 	return failures
 }
 
-func (starved *StarvedReads) isStarved(shape uint64, uptime time.Duration) bool {
-	starved.mutex.Lock()
-	defer starved.mutex.Unlock()
-	failures := starved.byShape[shape]
-	return failures.remainingLockCount > 0 && uptime-failures.lastUptime < starvationDuration
-}
-
 // NeedsTableLock precedes the reads of record, which start with firstSpan. It is true at most once for a record.
 func (starved *StarvedReads) NeedsTableLock(record *ReadRecord, firstSpan *pb.Span, mode pb.LockMode, uptime time.Duration) bool {
 	if record.shape != 0 {

@@ -85,7 +85,9 @@ func (holder *Holder) acquireLocks(ctx context.Context, request kvclient.LockReq
 	}
 	// After an error the caller has not seen result, so the next statement must request all keys again.
 	for _, row := range rows {
-		row.isHeld, row.mode = true, request.Mode
+		if !row.isHeld || !row.mode.Includes(request.Mode) {
+			row.isHeld, row.mode = true, request.Mode
+		}
 	}
 	return result, nil
 }
@@ -94,6 +96,7 @@ func (holder *Holder) acquireLocks(ctx context.Context, request kvclient.LockReq
 func (holder *Holder) lockFirstRange(ctx context.Context, request kvclient.LockRequest, yieldsHotRow bool, result *Result) (_ kvclient.LockRequest, err error) {
 	owner := &holder.held.owner
 	startUptime := holder.scope.Runtime.GetUptime() - holder.Plan.queuedDuration
+	isSpeculative := request.ReadsRows && request.ConfirmedTimestamp == 0
 	var endWait func()
 	defer func() {
 		if endWait != nil {
@@ -123,7 +126,7 @@ func (holder *Holder) lockFirstRange(ctx context.Context, request kvclient.LockR
 				holder.Plan.queuedDuration = holder.scope.Runtime.GetUptime() - startUptime
 			}
 			return rest, nil
-		case response.IsQueued && request.ReadsRows:
+		case response.IsQueued && isSpeculative:
 			holder.queues.hotRows.SetHot(request.Keys[0], true)
 			if err := holder.CheckHotRow(request.Keys[0], yieldsHotRow); err != nil {
 				return rest, err
@@ -134,7 +137,7 @@ func (holder *Holder) lockFirstRange(ctx context.Context, request kvclient.LockR
 		if waitDuration >= holder.Plan.getLockTimeout() {
 			return rest, holder.Plan.makeTimeoutError()
 		}
-		if endWait == nil && (!request.ReadsRows || waitDuration >= minStalledWait) {
+		if endWait == nil && (!isSpeculative || waitDuration >= minStalledWait) {
 			endWait = concurrency.BeginWait(ctx)
 		}
 	}
