@@ -60,9 +60,10 @@ Now a delay that jumps or drains does not count, and the estimate is the greates
 
 **Then on virtual machines, where the same build was at 57% after 245 s.** Without any build, their round trip has a median of 3 ms and a p99 of 24, and it changes within seconds.
 Such a delay often ends during a pause by chance. The most stolen machines counted over 100 saturations each and fell to 5 MB/s, and all workers queued on them.
-That was the old controller's failure again: **a pause is one trial, and proves no cause.** Two rules were added:
+That was the old controller's failure again: **a pause is one trial, and proves no cause.** Three rules were added:
 
 - A delay counts only above twice the jitter that the path has without bulk data.
+- While over 3% of a machine's CPU time is stolen, it learns no link rate, and a disk's stall must last 60 ms.
 - If four delays occur although the limit is well below the estimate, they have another cause. The limit is removed, and delays of up to twice their size are ignored for 30 s.
 
 ### The bytes in flight

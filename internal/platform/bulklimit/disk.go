@@ -19,6 +19,8 @@ const (
 	minRequestBytes = 32 << 10
 	// operationBytes is the size above which cloud disks count a request as several operations.
 	operationBytes = 256 << 10
+	// maxStolenDuration is for how long a contended machine commonly loses a core.
+	maxStolenDuration = 40 * time.Millisecond
 	// A store that holds the disk's lock may be paused. After diskLockTimeout, the others ignore the lock for diskLockRetryInterval.
 	diskLockTimeout       = 30 * time.Millisecond
 	diskLockRetryInterval = 500 * time.Millisecond
@@ -151,7 +153,11 @@ func (disk *DiskLimit) RunRequest(access DiskAccess, sizeBytes int, request func
 	disk.mutex.Lock()
 	defer disk.mutex.Unlock()
 	disk.lastRequestTime = machine.getTime()
-	disk.learners[access].recordRequest(diskRequest{startTime, disk.lastRequestTime, max(sizeBytes, minRequestBytes)}, disk.syncs.getMaxDuration())
+	idleDuration := disk.syncs.getMaxDuration()
+	if machine.stolenTime.isContended(disk.lastRequestTime) {
+		idleDuration = max(idleDuration, maxStolenDuration)
+	}
+	disk.learners[access].recordRequest(diskRequest{startTime, disk.lastRequestTime, max(sizeBytes, minRequestBytes)}, idleDuration)
 	return err
 }
 

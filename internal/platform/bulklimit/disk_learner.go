@@ -15,6 +15,8 @@ const (
 	minStallWindow, maxStallWindow = 100 * time.Millisecond, 300 * time.Millisecond
 	// A stall of a disk costs more than a queue on a link, so a confirmed limit is tested less often.
 	maxDiskConfirmationCount = 3
+	// A rate that the device has recently kept for sustainedInterval is a lower bound of its capacity.
+	sustainedInterval = time.Second
 	// idleSyncWindow is for how much time without bulk requests a slow sync is remembered, at least.
 	idleSyncWindow = 3 * time.Second
 )
@@ -33,6 +35,10 @@ type diskLearner struct {
 	bucket         tokenBucket
 	estimate       capacityEstimate
 	lastDelayTime  time.Duration
+	// sustainedRates are those of the last two whole sustainedInterval. The current one has had intervalBytes since intervalStartTime.
+	sustainedRates    [2]float64
+	intervalStartTime time.Duration
+	intervalBytes     int
 	// window holds the requests since the last stall, and within maxStallWindow.
 	window []diskRequest
 	// The medians are those of the last medianRequestCount requests, which pendingRequests collects.
@@ -70,6 +76,14 @@ func (learner *diskLearner) recordRequest(request diskRequest, idleDuration time
 	if learner.pendingRequests = append(learner.pendingRequests, request); len(learner.pendingRequests) == medianRequestCount || learner.medianDuration == 0 {
 		learner.updateMedians()
 	}
+	if elapsed := request.endTime - learner.intervalStartTime; elapsed >= sustainedInterval {
+		learner.sustainedRates = [2]float64{float64(learner.intervalBytes) / elapsed.Seconds(), learner.sustainedRates[0]}
+		if elapsed >= 2*sustainedInterval {
+			learner.sustainedRates[1] = 0
+		}
+		learner.intervalStartTime, learner.intervalBytes = request.endTime, 0
+	}
+	learner.intervalBytes += request.sizeBytes
 	// The requests in flight at a stall end together.
 	if request.startTime < learner.estimate.lowerTime {
 		return
@@ -78,8 +92,10 @@ func (learner *diskLearner) recordRequest(request diskRequest, idleDuration time
 		learner.window = learner.window[1:]
 	}
 	if learner.window = append(learner.window, request); isStalled {
-		learner.bytesPerSecond = learner.estimate.lowerLimit(learner.bytesPerSecond, learner.computePeakRate(), request.endTime-request.startTime, request.startTime, request.endTime)
-		learner.window = nil
+		capacity := max(learner.computePeakRate(), learner.sustainedRates[0], learner.sustainedRates[1])
+		learner.bytesPerSecond = learner.estimate.lowerLimit(learner.bytesPerSecond, capacity, request.endTime-request.startTime, request.startTime, request.endTime)
+		learner.window, learner.sustainedRates = nil, [2]float64{}
+		learner.intervalStartTime, learner.intervalBytes = request.endTime, 0
 		saturationCounts.WithLabelValues(learner.label).Inc()
 	}
 }

@@ -58,10 +58,11 @@ func (limits *Limits) SetSettings(settings Settings) { limits.settings.Store(&se
 func (limits *Limits) getSetting(setting Setting) uint64 { return limits.settings.Load()[setting] }
 
 // UpdateTraffic records whether this process has served a foreground request since the last call.
-// It returns the share of its threads that bulk work may use, which is 1 on a machine without traffic.
+// It returns the share of its threads that bulk work may use, which is 1 on a machine without traffic. Calls must not be concurrent.
 func (limits *Limits) UpdateTraffic(hasServedRequest bool) (coreShare float64, hasTraffic bool) {
 	if hasServedRequest {
 		limits.machine.recordTraffic()
+		limits.machine.stolenTime.update(limits.machine.getTime())
 	}
 	hasTraffic = limits.machine.hasTrafficOnCores()
 	if limits.Disk.update(hasTraffic); !hasTraffic {

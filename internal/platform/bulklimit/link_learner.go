@@ -181,6 +181,9 @@ func (learner *LinkLearner) RecordProbe(path *ProbePath, probe Probe) {
 	isDelayed := delay > max(base/2+2*jitter+time.Duration(learner.link.limits.getSetting(LinkDelayMicroseconds))*time.Microsecond,
 		learner.estimates[Inbound].getToleratedDelay(counters.time), learner.estimates[Outbound].getToleratedDelay(counters.time))
 	switch {
+	case !isPaused && learner.link.limits.machine.stolenTime.isContended(counters.time):
+		// The capacity changes faster than it can be learned, so only the bound on the bytes in flight applies.
+		learner.queue.probeCount = 0
 	case isIdle || !isDelayed:
 		if isPaused && !isIdle {
 			learner.lowerLimits(counters, probe.RoundTrip)

@@ -2,6 +2,7 @@ package bulklimit
 
 import (
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -15,7 +16,8 @@ const baseRoundTrip = 2 * time.Millisecond
 
 // linkModel is the outbound queue of a link on the clock of package synctest. Three peers echo its probes.
 type linkModel struct {
-	limits *Limits
+	limits      *Limits
+	isCPUStolen atomic.Bool
 
 	mutex          sync.Mutex
 	bytesPerSecond float64
@@ -28,6 +30,13 @@ type linkModel struct {
 
 func startLinkModel(t *testing.T, bytesPerSecond float64, hasTraffic bool) *linkModel {
 	model := &linkModel{limits: NewPrivate(concurrency.System), bytesPerSecond: bytesPerSecond, getOtherDelay: func(int) time.Duration { return 0 }}
+	var stolenSeconds, totalSeconds float64
+	model.limits.machine.stolenTime.readSeconds = func() (float64, float64) {
+		if totalSeconds++; model.isCPUStolen.Load() {
+			stolenSeconds += 0.2
+		}
+		return stolenSeconds, totalSeconds
+	}
 	var tasks sync.WaitGroup
 	t.Cleanup(tasks.Wait)
 	repeat := func(step func()) {
@@ -111,6 +120,16 @@ func TestLinkIsUnlimitedWithoutTraffic(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		model := startLinkModel(t, 100e6, false)
 		model.limits.SetSettings(ParseSettings(map[string]string{"bulk_link_bytes_per_second": "10000000"}))
+		utilization, _ := model.measure(5*time.Second, func() {})
+		require.Greater(t, utilization, 0.99)
+	})
+}
+
+func TestContendedMachineLearnsNoLinkRate(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		model := startLinkModel(t, 100e6, true)
+		model.measure(3*time.Second, func() { model.isCPUStolen.Store(true) })
+		model.measure(10*time.Second, func() {})
 		utilization, _ := model.measure(5*time.Second, func() {})
 		require.Greater(t, utilization, 0.99)
 	})

@@ -29,6 +29,7 @@ type Machine struct {
 	cores            *coreState
 	link             *linkState
 	statedDiskBucket *tokenBucket
+	stolenTime       stolenTimeMonitor
 	// diskLock may be nil.
 	diskLock DiskLock
 }

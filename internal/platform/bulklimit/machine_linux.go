@@ -7,6 +7,7 @@ import (
 	"time"
 	"unsafe"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 
 	"rangefill/internal/platform/disklock"
@@ -29,7 +30,19 @@ func attachSegment[State any](state **State, name string) error {
 	return nil
 }
 
+// readStolenSeconds returns zeros after an error.
+func readStolenSeconds() (stolenSeconds, totalSeconds float64) {
+	fileSystem, err := procfs.NewDefaultFS()
+	if err != nil {
+		return 0, 0
+	}
+	statistics, _ := fileSystem.Stat()
+	times := statistics.CPUTotal
+	return times.Steal, times.Steal + times.Idle + times.Iowait + times.User + times.Nice + times.System + times.IRQ + times.SoftIRQ
+}
+
 func (machine *Machine) attachSharedState(linkName, dataDirectory string) error {
+	machine.stolenTime.readSeconds = readStolenSeconds
 	var now unix.Timespec
 	if err := unix.ClockGettime(unix.CLOCK_MONOTONIC, &now); err != nil {
 		return os.NewSyscallError("clock_gettime", err)
