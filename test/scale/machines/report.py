@@ -109,6 +109,14 @@ def print_usage(run: Run, seconds: range) -> None:
     print_table("Role | Machines | CPU: nodes | Local worker | Network and other | Stolen | Idle | Sent, MB/s each | Received | Disk read | Written | Disk busy", rows)
 
 
+def print_bulk_waits(run: Run, seconds: range) -> None:
+    for role in ("worker", "store"):
+        machines = run.list_machines(role)
+        total = add_counters(machine.sum_increases(seconds) for machine in machines)
+        waits = {name.split('"')[1]: round(value / len(machines) / len(seconds), 1) for name, value in sorted(total.items()) if name.startswith("bulk_wait_seconds") and value}
+        print(f"\nMean units of bulk work that waited for a limit on a {role}'s machine: {waits}")
+
+
 def print_limits(run: Run, build: Interval) -> None:
     """Prints the time that each resource needs for what has passed through it during the build, the traffic's part included."""
     rows = []
@@ -151,6 +159,7 @@ def print_phase(run: Run, phase: str, build: Interval) -> None:
     store_ends = Histogram(max(list_active_seconds(machine, STORE_COUNTERS[phase], seconds), default=seconds.start) for machine in run.list_machines("store"))
     print("\nThe stores' machines received their last file at", ", ".join(f"{get_offset(get_percentile(store_ends, share))} s ({share:.0%})" for share in (0.5, 0.9, 1)))
     print_usage(run, bulk)
+    print_bulk_waits(run, bulk)
     for role in ("worker", "store"):
         group = [worker for worker in workers if worker.role == role]
         if not group:
@@ -161,7 +170,7 @@ def print_phase(run: Run, phase: str, build: Interval) -> None:
         print_stacks(group, f"a worker on a {role}'s machine", bulk)
     print_stacks(workers, "a worker in the tail", range(most, last + 1))
     rows = []
-    for worker in (workers[0], workers[len(workers) // 2], *workers[-3:]):
+    for worker in [workers[index] for index in sorted({0, len(workers) // 2, *range(len(workers))[-3:]})]:
         usage = worker.sum_increases(whole)
         rows.append([f"{worker.name} ({worker.role})", get_offset(active_seconds[worker.name][-1]), usage[counter] / 1e6,
                      usage["worker_process_cpu_seconds_total"] * 1e9 / usage[counter], usage["stolen_ticks"] / TICKS_PER_SECOND / len(whole)])

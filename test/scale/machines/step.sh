@@ -52,6 +52,8 @@ restart_workers() {
 	elif [[ $role == worker ]]; then
 		for slot in $(list_slots); do stop_process "node-$slot" && start_node worker "$slot" "${WORKER_FLAGS[@]}" "${@:2}"; done
 	fi
+	# The workers register, and elect an owner.
+	sleep 4
 }
 
 replace_traffic() {
@@ -67,7 +69,7 @@ collect_records() {
 	local samples
 	cd "$WORK_DIRECTORY"
 	head -n -1 timeline.log | xz >"$OUTPUT_DIRECTORY/timeline.jsonl.xz"
-	{ grep -hE 'WARN|ERROR|panic' ./*.log || true; } | cut -c1-300 | tail -n 200 | xz >"$OUTPUT_DIRECTORY/warnings.xz"
+	{ grep -hE 'WARN|ERROR|panic|planned|step finished' ./*.log || true; } | cut -c1-300 | tail -n 200 | xz >"$OUTPUT_DIRECTORY/warnings.xz"
 	[[ $role == gateway ]] || return 0
 	head -n -1 round-trips.log | xz >"$OUTPUT_DIRECTORY/round-trips.xz"
 	shopt -s nullglob

@@ -1,5 +1,0 @@
-# A 25th of 300-stores.sh, to rehearse a run.
-STORE_MACHINE_COUNT=6 STORES_PER_MACHINE=2 STORE_THREAD_COUNT=4
-WORKER_MACHINE_COUNT=3 WORKERS_PER_MACHINE=1 GATEWAY_COUNT=2
-WORKER_FLAGS=(--memory-bytes 4GiB) LOCAL_WORKER_FLAGS=(--memory-bytes 4GiB)
-INIT_FLAGS=(--rows 480000000 --ranges 16000 --key-shards 16 --seed "${SEED:?}")
