@@ -41,24 +41,28 @@ func measureTimestamps(b *testing.B, clients []*metaclient.Client) {
 func BenchmarkTimestamps(b *testing.B) {
 	cluster := clustertest.Start(b, localcluster.Config{})
 	var clients []*metaclient.Client
-	for range 1000 {
-		clients = append(clients, clustertest.ConnectMeta(b, cluster))
-		_, err := clients[len(clients)-1].GetTimestamp(b.Context())
-		require.NoError(b, err)
+	addClients := func(totalCount int) {
+		for len(clients) < totalCount {
+			clients = append(clients, clustertest.ConnectMeta(b, cluster))
+			_, err := clients[len(clients)-1].GetTimestamp(b.Context())
+			require.NoError(b, err)
+		}
 	}
+	addClients(40)
 	b.Run("1_client", func(b *testing.B) { measureTimestamps(b, clients[:1]) })
-	b.Run("40_clients", func(b *testing.B) { measureTimestamps(b, clients[:40]) })
-	b.Run("1000_clients", func(b *testing.B) { measureTimestamps(b, clients) })
+	b.Run("40_clients", func(b *testing.B) { measureTimestamps(b, clients) })
 	for name, injectFault := range map[string]func(string) error{"killed_leader": cluster.KillNode, "paused_leader": cluster.PauseNode} {
 		b.Run(name, func(b *testing.B) {
 			members, err := clients[0].ListMembers(b.Context())
 			require.NoError(b, err)
 			leaderName := members[slices.IndexFunc(members, func(member metaclient.Member) bool { return member.IsLeader })].Name
 			time.AfterFunc(time.Second, func() { assert.NoError(b, injectFault(leaderName)) })
-			measureTimestamps(b, clients[:40])
+			measureTimestamps(b, clients)
 			require.NoError(b, cluster.KillNode(leaderName))
 			require.NoError(b, cluster.RestartNode(b.Context(), leaderName))
 			time.Sleep(2 * time.Second)
 		})
 	}
+	addClients(1000)
+	b.Run("1000_clients", func(b *testing.B) { measureTimestamps(b, clients) })
 }

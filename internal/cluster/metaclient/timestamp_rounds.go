@@ -15,8 +15,8 @@ const (
 	maxUnansweredCount = 8
 	// minRoundSpacing keeps a fast network at one round in flight, since a second would cost more CPU time than it saves.
 	minRoundSpacing = time.Millisecond
-	// minRoundTimeout is the least time after which a round without a result is repeated. It stays valid.
-	minRoundTimeout = 10 * time.Millisecond
+	// A round without a result is repeated after a timeout between these, and stays valid.
+	minRoundTimeout, maxRoundTimeout = 10 * time.Millisecond, 200 * time.Millisecond
 	// maxRoundDelay limits the delay after consecutive failed rounds, which starts at 0.
 	maxRoundDelay = 20 * time.Millisecond
 	// redialDelay is how long the rounds omit a meta node after a failure of its connection, unless they need it.
@@ -52,6 +52,8 @@ type TimestampRounds struct {
 	newest *timestampRound
 	lastID uint64
 
+	// stallTime is that of the last result, or of the round that followed it.
+	stallTime                     time.Duration
 	smoothedRoundTrip, retryDelay time.Duration
 	lastError                     error
 }
@@ -59,7 +61,8 @@ type TimestampRounds struct {
 type timestampMember struct {
 	address       string
 	unansweredIDs []uint64
-	redialTime    time.Duration
+	// silenceTime is that of the last answer, or of the request that followed it.
+	silenceTime, redialTime time.Duration
 }
 
 type timestampRound struct {
@@ -97,9 +100,20 @@ func (rounds *TimestampRounds) findMember(address string) int {
 	return slices.IndexFunc(rounds.members, func(member *timestampMember) bool { return member.address == address })
 }
 
-// IsLagging reports whether a meta node has left several rounds unanswered.
-func (rounds *TimestampRounds) IsLagging(address string) bool {
-	return len(rounds.members[rounds.findMember(address)].unansweredIDs) > 2
+// GetSilence returns for how long a meta node has owed an answer and sent none.
+func (rounds *TimestampRounds) GetSilence(now time.Duration, address string) time.Duration {
+	if member := rounds.members[rounds.findMember(address)]; len(member.unansweredIDs) > 0 {
+		return now - member.silenceTime
+	}
+	return 0
+}
+
+// GetStall returns for how long callers have waited without any result.
+func (rounds *TimestampRounds) GetStall(now time.Duration) time.Duration {
+	if rounds.newest == nil {
+		return 0
+	}
+	return now - rounds.stallTime
 }
 
 // Poll starts a round if one is due, by passing its request to send for each address. It returns the time at which it must be called again, or 0.
@@ -131,7 +145,8 @@ func (rounds *TimestampRounds) getDueTime() (dueTime time.Duration, isRetry bool
 	case rounds.nextBatch != nil && (hasCandidate || len(rounds.rounds) == 1):
 		return newest.sendTime + max(minRoundSpacing, rounds.smoothedRoundTrip/2), false
 	default:
-		return newest.sendTime + max(minRoundTimeout, 2*rounds.smoothedRoundTrip), true
+		// The timeout doubles, or overloaded meta nodes would receive more requests.
+		return newest.sendTime + max(minRoundTimeout, 3*rounds.smoothedRoundTrip, min(2*rounds.GetStall(newest.sendTime), maxRoundTimeout)), true
 	}
 }
 
@@ -149,6 +164,9 @@ func (rounds *TimestampRounds) startRound(now time.Duration, isRetry bool, send 
 	if isRetry {
 		rounds.retryDelay = min(2*rounds.retryDelay+time.Millisecond, maxRoundDelay)
 	}
+	if rounds.newest == nil {
+		rounds.stallTime = now
+	}
 	rounds.lastID++
 	round := &timestampRound{id: rounds.lastID, sendTime: now, lastBatch: rounds.batches[len(rounds.batches)-1]}
 	for _, batch := range rounds.batches {
@@ -165,6 +183,9 @@ func (rounds *TimestampRounds) startRound(now time.Duration, isRetry bool, send 
 	rounds.rounds, rounds.newest = append(rounds.rounds, round), round
 	for _, member := range rounds.members {
 		if len(member.unansweredIDs) < maxUnansweredCount && (isRetry || now >= member.redialTime) {
+			if len(member.unansweredIDs) == 0 {
+				member.silenceTime = now
+			}
 			member.unansweredIDs = append(member.unansweredIDs, round.id)
 			round.unansweredCount++
 			send(member.address, request)
@@ -206,7 +227,7 @@ func (rounds *TimestampRounds) RecordResponse(now time.Duration, address string,
 	if index < 0 {
 		return 0
 	}
-	member.unansweredIDs = slices.Delete(member.unansweredIDs, index, index+1)
+	member.unansweredIDs, member.silenceTime = slices.Delete(member.unansweredIDs, index, index+1), now
 	round := rounds.endRequest(response.RequestId, response.Error != "")
 	if response.Error != "" {
 		rounds.lastError = fmt.Errorf("meta node %s: %w", address, errors.New(response.Error))
@@ -225,9 +246,10 @@ func (rounds *TimestampRounds) RecordResponse(now time.Duration, address string,
 	round.grants = insertGrant(round.grants, granted)
 	if _, hasCandidate := findCandidate(round.grants); hasCandidate && !hadCandidate {
 		roundTrip = now - round.sendTime
-		rounds.smoothedRoundTrip += (min(roundTrip, 2*rounds.smoothedRoundTrip+minRoundTimeout) - rounds.smoothedRoundTrip) / 8
+		rounds.smoothedRoundTrip += (min(roundTrip, 2*rounds.smoothedRoundTrip+4*minRoundTimeout) - rounds.smoothedRoundTrip) / 8
 	}
 	for len(rounds.rounds) > 0 && rounds.finishOldestResult() {
+		rounds.stallTime = now
 	}
 	return roundTrip
 }

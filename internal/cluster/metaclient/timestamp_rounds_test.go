@@ -147,3 +147,18 @@ func TestLeaderOfVersion7GrantsConsecutiveTimestampsAlone(t *testing.T) {
 	rounds.RecordResponse(0, "b", &pb.TimestampResponse{RequestId: rounds.requests[0].RequestId, FirstTimestamp: 101})
 	require.Equal(t, []uint64{101, 102}, rounds.results)
 }
+
+func TestSlowNodesReceiveFewRepeatedRequests(t *testing.T) {
+	rounds := newTestRounds("a", "b", "c")
+	rounds.addCallers(1)
+	for range 250 {
+		rounds.pollAfter(time.Millisecond)
+	}
+	require.Len(t, rounds.requests, 4)
+	require.Equal(t, 250*time.Millisecond, rounds.GetStall(rounds.now))
+	rounds.answerRequest(0, "a", 10)
+	require.Equal(t, []time.Duration{0, 250 * time.Millisecond}, []time.Duration{rounds.GetSilence(rounds.now, "a"), rounds.GetSilence(rounds.now, "b")})
+	rounds.answerRequest(0, "b", 10)
+	require.Equal(t, []uint64{makeTimestamp(10, "b")}, rounds.results)
+	require.Zero(t, rounds.GetStall(rounds.now))
+}

@@ -12,8 +12,14 @@ import (
 	"rangefill/internal/rpc/pb"
 )
 
-// memberCheckInterval separates the searches for new and for unresponsive meta nodes.
-const memberCheckInterval = 20 * time.Millisecond
+const (
+	// memberCheckInterval separates the searches for new and for unresponsive meta nodes.
+	memberCheckInterval = 20 * time.Millisecond
+	// probeSilence is the silence after which a meta node is pinged.
+	probeSilence = 100 * time.Millisecond
+	// resetStall is the stall after which the connection to a suspected meta node is replaced. A new one costs that node a handshake.
+	resetStall = 300 * time.Millisecond
+)
 
 var errMemberSuspected = errors.New("no answer to a ping")
 
@@ -96,7 +102,7 @@ func (batcher *timestampBatcher) pollAndUnlock() {
 	now := concurrency.System.GetUptime()
 	if now-batcher.lastCheckUptime >= memberCheckInterval {
 		batcher.lastCheckUptime = now
-		batcher.checkMembers()
+		batcher.checkMembers(now)
 	}
 	unflushed := make([]*rpc.FrameClient, 0, 4)
 	dueUptime := batcher.rounds.Poll(now, func(address string, request *pb.TimestampRequest) {
@@ -115,15 +121,15 @@ func (batcher *timestampBatcher) pollAndUnlock() {
 }
 
 // checkMembers also moves the other calls away from an unresponsive leader, and lets a relay replace a broken path. It requires mutex.
-func (batcher *timestampBatcher) checkMembers() {
+func (batcher *timestampBatcher) checkMembers(now time.Duration) {
 	members := batcher.client.members
 	for _, address := range members.ListAddresses() {
 		switch connection := batcher.connections[address]; {
 		case connection == nil:
 			batcher.connections[address] = batcher.newConnection(address)
 			batcher.rounds.AddAddress(address)
-		case !batcher.rounds.IsLagging(address):
-		case members.IsAvoided(address):
+		case batcher.rounds.GetSilence(now, address) < probeSilence:
+		case batcher.rounds.GetStall(now) >= resetStall && members.IsAvoided(address):
 			connection.ResetConnection(errMemberSuspected)
 			fallthrough
 		default:
