@@ -79,7 +79,7 @@ stop_own_nodes() {
 are_all_stores_alive() {
 	sleep 2
 	rangefill cluster status --json >"$WORK_DIRECTORY/status.json" 2>/dev/null || return 1
-	python3 -c 'import json, sys; sys.exit(sum(node["role"] == "store" and node["is_alive"] for node in json.load(sys.stdin)["nodes"]) < int(sys.argv[1]))' \
+	python3 -c 'import json, sys; sys.exit(sum(node["role"] == "store" and node["is_alive"] for node in json.load(sys.stdin)["nodes"] or []) < int(sys.argv[1]))' \
 		$((STORES_PER_MACHINE * STORE_MACHINE_COUNT)) <"$WORK_DIRECTORY/status.json"
 }
 

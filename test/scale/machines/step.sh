@@ -39,7 +39,7 @@ start_recorders() {
 load_rows() {
 	((MACHINE_INDEX >= first_worker)) || return 0
 	rangefill workload init "${INIT_FLAGS[@]}" --shard "$((MACHINE_INDEX - first_worker))/$((machine_count - first_worker))" >"$WORK_DIRECTORY/load.log" 2>&1 ||
-		{ tail -n 1 "$WORK_DIRECTORY/load.log" >&2 && return 1; }
+		{ tail -n 2 "$WORK_DIRECTORY/load.log" >&2 && return 1; }
 	((MACHINE_INDEX != first_worker)) || echo "loaded after $SECONDS s"
 }
 
