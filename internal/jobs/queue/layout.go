@@ -171,10 +171,20 @@ func AddSubtaskEvent(subtask *pb.Subtask, now time.Time, kind, format string, ar
 }
 
 func appendEvent(events []*pb.JobEvent, limit int, now time.Time, kind, message string) []*pb.JobEvent {
-	if len(events) >= limit {
-		events = slices.Delete(events, 0, len(events)-limit+1)
-	}
-	return append(events, &pb.JobEvent{UnixMilliseconds: now.UnixMilli(), Kind: kind, Message: message})
+	return append(trimEvents(events, limit-1), &pb.JobEvent{UnixMilliseconds: now.UnixMilli(), Kind: kind, Message: message})
+}
+
+// trimEvents removes the oldest events beyond limit, those of claims first.
+func trimEvents(events []*pb.JobEvent, limit int) []*pb.JobEvent {
+	excessCount := len(events) - limit
+	events = slices.DeleteFunc(events, func(event *pb.JobEvent) bool {
+		if excessCount <= 0 || event.Kind != ClaimEventKind {
+			return false
+		}
+		excessCount--
+		return true
+	})
+	return events[max(excessCount, 0):]
 }
 
 // StartRollback moves a job that is not finished to rolling_back, unless it is irreversible. It keeps an earlier cause.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -162,4 +163,14 @@ func TestStatusReportsMismatchOfVerification(t *testing.T) {
 		}}
 		require.Equal(t, !isVerified, job.makeStatus(statusEnvironment{}).IsMismatched)
 	}
+}
+
+func TestClaimsDoNotDisplaceEarlierPhasesFromTheTimeline(t *testing.T) {
+	job := &pb.Job{}
+	AddJobEvent(job, time.Time{}, "phase", "first")
+	for range maxJobEventCount {
+		AddJobEvent(job, time.Time{}, ClaimEventKind, "claim")
+	}
+	require.Len(t, job.Events, maxJobEventCount/2)
+	require.Equal(t, "first", job.Events[0].Message)
 }

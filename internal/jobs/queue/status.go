@@ -191,15 +191,7 @@ func (job *Job) MakeSummary() *pb.Job {
 	slices.SortStableFunc(summary.Events, func(left, right *pb.JobEvent) int {
 		return cmp.Compare(left.UnixMilliseconds, right.UnixMilliseconds)
 	})
-	excessCount := len(summary.Events) - maxJobEventCount
-	summary.Events = slices.DeleteFunc(summary.Events, func(event *pb.JobEvent) bool {
-		if excessCount <= 0 || event.Kind != ClaimEventKind {
-			return false
-		}
-		excessCount--
-		return true
-	})
-	summary.Events = summary.Events[max(excessCount, 0):]
+	summary.Events = trimEvents(summary.Events, maxJobEventCount)
 	return summary
 }
 
