@@ -9,7 +9,8 @@ Applications send `BEGIN`, a few statements and `COMMIT`, and each step waited f
 | The first timestamp | 1 | 1 |
 | A write or `FOR UPDATE` of one row by its key | 2: the lock beside a timestamp, then the read | 1 |
 | A further statement on that row | 2: a timestamp, then the check that the row is unchanged | 1 |
-| The same, if the row has changed since the transaction's last timestamp | 2, or 3 after a wait | The same |
+| Either, if the row has changed since the transaction's last timestamp | 2 | 2 |
+| From one holder of a hot, indexed row to the next | 6 | 4 |
 | `COMMIT` of rows in one range | 3: a timestamp and an entry | 3 |
 | `COMMIT` of rows in several ranges | 5 | 5 |
 
@@ -28,6 +29,9 @@ The row is *current* if it has no lock, version or share marker from t on. The s
 
 The statement still requests a new timestamp beside the lock, and checks its schema leases against that. If it reads anything else, it moves to the new timestamp, but first confirms that its current rows have no commit in between.
 If one has, or if the statement has already written, it runs again without this shortcut.
+
+A hot row has changed since the timestamp of each waiter. When its holder's prewrite arrives with a commit timestamp, the leader therefore answers the first waiter, which keeps its position.
+That takes a new timestamp and repeats its request while the commit is replicated, and so finds the row current. This is only a hint: the rule above applies to the new timestamp.
 
 ## Safety argument
 
@@ -53,8 +57,15 @@ One client ran each transaction for 2 s, with 3 stores, an index on the first ro
 | `FOR UPDATE`, then an update of that row | 42, 34, 38 | 30, 27, 26 |
 | One update | 31, 29, 26 | 25, 26, 25 |
 
-With 16 clients on one row, the rate was 12 to 40 per second before and 26 to 35 after, in five runs each, so no change shows through the noise.
+With 16 clients on one row, that change alone gained nothing: 12 to 40 transactions per second before, and 26 to 35 after, in five runs each. The early answer to the next holder then gave these measured rates, beside 600 reads of the row per second:
+
+| Transaction | Without the early answer | With it |
+|---|---|---|
+| One update of an indexed row | 32, 28 | 46, 52 |
+| One update without an index | 42, 28 | 53, 54 |
+| `FOR UPDATE`, then an update of an indexed row | 29, 20 | 43, 36 |
 
 ## What remains
 
-A hot row gains nothing, because it has changed since every waiter's timestamp. Each holder still takes six round trips: the grant and the resolve of its predecessor, a timestamp, the read, the commit timestamp, and the entry.
+The targets were 140 per second on a hot row, and half of the latency for five writes. A holder still takes four round trips: one for the commit timestamp, two for the entry, and one to resolve the staged lock and hand the row on.
+A read that passes the commit timestamp adds three. Going below that needs a timestamp that the leader chooses, and a successor that reads the uncommitted row.

@@ -146,6 +146,7 @@ func TestTransactionsOnACluster(t *testing.T) {
 	}{
 		{"reads match a model", testReadsMatchModel},
 		{"first committer wins", testFirstCommitterWins},
+		{"a row is read with its lock", testRowIsReadWithItsLock},
 		{"abandoned locks are resolved", testAbandonedLocks},
 		{"suspected owner loses its locks", testSuspectedOwner},
 		{"slow commit keeps its locks", testSlowCommit},

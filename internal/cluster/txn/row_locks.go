@@ -166,7 +166,13 @@ func (transaction *Transaction) passLockedTimestamp(ctx context.Context) error {
 }
 
 func (transaction *Transaction) acquireLocks(ctx context.Context, request kvclient.LockRequest) (locks.Result, error) {
-	transaction.recordFirstTimestamp()
+	// A statement with other current rows would have to confirm those.
+	if transaction.recordFirstTimestamp(); request.ConfirmedTimestamp != 0 && len(transaction.interactive.current.rows) == 0 {
+		return transaction.rowLocks.AcquireCurrentRow(ctx, request, func(ctx context.Context) (uint64, error) {
+			err := transaction.takeStatementTimestamp(ctx)
+			return transaction.GetStartTimestamp(), err
+		})
+	}
 	return transaction.rowLocks.Acquire(ctx, request)
 }
 

@@ -659,9 +659,11 @@ type KVResponse struct {
 	// get with history_timestamp: in request order.
 	Replacements []*Replacement `protobuf:"bytes,33,rep,name=replacements,proto3" json:"replacements,omitempty"`
 	// get with confirmed_timestamp: the latest versions are also those at that timestamp.
-	IsCurrent     bool `protobuf:"varint,34,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	IsCurrent bool `protobuf:"varint,34,opt,name=is_current,json=isCurrent,proto3" json:"is_current,omitempty"`
+	// With is_queued: the holder is committing above confirmed_timestamp, and the owner is next.
+	IsTimestampOutdated bool `protobuf:"varint,35,opt,name=is_timestamp_outdated,json=isTimestampOutdated,proto3" json:"is_timestamp_outdated,omitempty"`
+	unknownFields       protoimpl.UnknownFields
+	sizeCache           protoimpl.SizeCache
 }
 
 func (x *KVResponse) Reset() {
@@ -837,6 +839,13 @@ func (x *KVResponse) GetReplacements() []*Replacement {
 func (x *KVResponse) GetIsCurrent() bool {
 	if x != nil {
 		return x.IsCurrent
+	}
+	return false
+}
+
+func (x *KVResponse) GetIsTimestampOutdated() bool {
+	if x != nil {
+		return x.IsTimestampOutdated
 	}
 	return false
 }
@@ -2997,7 +3006,7 @@ const file_transaction_proto_rawDesc = "" +
 	"\ais_lazy\x18\x0f \x01(\bR\x06isLazy\x12\x1f\n" +
 	"\vis_deferred\x18\x14 \x01(\bR\n" +
 	"isDeferredB\t\n" +
-	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\xd9\a\n" +
+	"\arequestJ\x04\b\x12\x10\x13J\x04\b\x13\x10\x14\"\x8d\b\n" +
 	"\n" +
 	"KVResponse\x12\x1d\n" +
 	"\n" +
@@ -3025,7 +3034,8 @@ const file_transaction_proto_rawDesc = "" +
 	"\x11has_pending_write\x18  \x01(\bR\x0fhasPendingWrite\x12:\n" +
 	"\freplacements\x18! \x03(\v2\x16.rangefill.ReplacementR\freplacements\x12\x1d\n" +
 	"\n" +
-	"is_current\x18\" \x01(\bR\tisCurrentJ\x04\b\x11\x10\x12\"i\n" +
+	"is_current\x18\" \x01(\bR\tisCurrent\x122\n" +
+	"\x15is_timestamp_outdated\x18# \x01(\bR\x13isTimestampOutdatedJ\x04\b\x11\x10\x12\"i\n" +
 	"\vReplacement\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12)\n" +
 	"\x10commit_timestamp\x18\x02 \x01(\x04R\x0fcommitTimestamp\x12\x1d\n" +

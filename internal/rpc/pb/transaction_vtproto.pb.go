@@ -216,6 +216,7 @@ func (m *KVResponse) CloneVT() *KVResponse {
 	r.PolledVersions = m.PolledVersions.CloneVT()
 	r.HasPendingWrite = m.HasPendingWrite
 	r.IsCurrent = m.IsCurrent
+	r.IsTimestampOutdated = m.IsTimestampOutdated
 	if rhs := m.Locks; rhs != nil {
 		tmpContainer := make([]*Lock, len(rhs))
 		for k, v := range rhs {
@@ -1591,6 +1592,9 @@ func (this *KVResponse) EqualVT(that *KVResponse) bool {
 		}
 	}
 	if this.IsCurrent != that.IsCurrent {
+		return false
+	}
+	if this.IsTimestampOutdated != that.IsTimestampOutdated {
 		return false
 	}
 	if !this.VersionPage.EqualVT(that.VersionPage) {
@@ -3103,6 +3107,18 @@ func (m *KVResponse) MarshalToSizedBufferVT(dAtA []byte) (int, error) {
 		dAtA[i] = 0x3
 		i--
 		dAtA[i] = 0xe2
+	}
+	if m.IsTimestampOutdated {
+		i--
+		if m.IsTimestampOutdated {
+			dAtA[i] = 1
+		} else {
+			dAtA[i] = 0
+		}
+		i--
+		dAtA[i] = 0x2
+		i--
+		dAtA[i] = 0x98
 	}
 	if m.IsCurrent {
 		i--
@@ -5539,6 +5555,9 @@ func (m *KVResponse) SizeVT() (n int) {
 	if m.IsCurrent {
 		n += 3
 	}
+	if m.IsTimestampOutdated {
+		n += 3
+	}
 	if m.VersionPage != nil {
 		l = m.VersionPage.SizeVT()
 		n += 2 + l + protohelpers.SizeOfVarint(uint64(l))
@@ -7713,6 +7732,26 @@ func (m *KVResponse) UnmarshalVT(dAtA []byte) error {
 				}
 			}
 			m.IsCurrent = bool(v != 0)
+		case 35:
+			if wireType != 0 {
+				return fmt.Errorf("proto: wrong wireType = %d for field IsTimestampOutdated", wireType)
+			}
+			var v int
+			for shift := uint(0); ; shift += 7 {
+				if shift >= 64 {
+					return protohelpers.ErrIntOverflow
+				}
+				if iNdEx >= l {
+					return io.ErrUnexpectedEOF
+				}
+				b := dAtA[iNdEx]
+				iNdEx++
+				v |= int(b&0x7F) << shift
+				if b < 0x80 {
+					break
+				}
+			}
+			m.IsTimestampOutdated = bool(v != 0)
 		case 60:
 			if wireType != 2 {
 				return fmt.Errorf("proto: wrong wireType = %d for field VersionPage", wireType)

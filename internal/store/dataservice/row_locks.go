@@ -180,7 +180,19 @@ func (locks *rowLocks) beginWrite(call *kvCall) error {
 		owner.startTimestamp = call.request.GetPrewrite().GetStartTimestamp()
 	}
 	call.writtenKeys = writtenKeys
+	locks.announceCommit(writtenKeys, call.request.GetPrewrite().GetCommitTimestamp())
 	return nil
+}
+
+// announceCommit lets the next holder of each key take a timestamp above commitTimestamp while that commit is replicated.
+func (locks *rowLocks) announceCommit(writtenKeys [][]byte, commitTimestamp uint64) {
+	for index := 0; index < len(writtenKeys) && commitTimestamp != 0; index++ {
+		if waiter := locks.owners[locks.table.FindFirstWaiter(writtenKeys[index])]; waiter != nil {
+			if timestamp := waiter.call.request.GetGet().GetConfirmedTimestamp(); 0 < timestamp && timestamp <= commitTimestamp {
+				locks.decideCall(waiter, &pb.KVResponse{IsQueued: true, IsTimestampOutdated: true})
+			}
+		}
+	}
 }
 
 // endWrite releases the rows that a prewrite has committed or staged. response is nil after an error.

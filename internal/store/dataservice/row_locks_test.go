@@ -68,3 +68,36 @@ func TestPrewriteOfExpiredOwnerIsSuspected(t *testing.T) {
 	sendRequest(&pb.KVRequest{Request: read, RowLockOwner: 1, RowHoldMilliseconds: 1})
 	waitUntil(t, func() bool { return sendRequest(&pb.KVRequest{Request: read}).Locks[0].IsOwnerSuspected })
 }
+
+func TestNextHolderLearnsOfCommit(t *testing.T) {
+	const commitTimestamp, waiterRequestID = 1 << 60, 7
+	store, key := startStores(t)[0], makeRowKey(1)
+	client := store.kv.Connect(t)
+	sendLockRequest := func(ownerID, timestamp uint64) {
+		require.NoError(t, client.Send(&pb.KVRequest{
+			Header: testHeader, RequestId: waiterRequestID, RowLockOwner: ownerID, RowHoldMilliseconds: 3_600_000,
+			Request: &pb.KVRequest_Get{Get: &pb.GetRequest{Timestamp: 1 << 62, Keys: [][]byte{key}, IsUnconfirmed: true, ConfirmedTimestamp: timestamp}},
+		}))
+	}
+	receiveLockResponse := func() *pb.KVResponse {
+		for {
+			response := new(pb.KVResponse)
+			require.NoError(t, client.Receive(response))
+			if require.Nil(t, response.Error); response.RequestId == waiterRequestID {
+				return response
+			}
+		}
+	}
+	sendLockRequest(1, commitTimestamp-2)
+	require.True(t, receiveLockResponse().IsCurrent)
+	sendLockRequest(2, commitTimestamp-1)
+	require.NoError(t, client.Send(&pb.KVRequest{Header: testHeader, RowLockOwner: 1, ChecksRowLocks: true, Request: &pb.KVRequest_Prewrite{Prewrite: &pb.PrewriteRequest{
+		StartTimestamp: commitTimestamp - 2, CommitTimestamp: commitTimestamp, ExpiryTimestamp: 1 << 61, PrimaryKey: key,
+		Mutations: []*pb.Mutation{{Key: key, Operation: pb.Operation_OPERATION_DELETE}},
+	}}}))
+	require.True(t, receiveLockResponse().IsTimestampOutdated)
+	for _, timestamp := range []uint64{commitTimestamp + 1, commitTimestamp - 1} {
+		sendLockRequest(2, timestamp)
+		require.Equal(t, timestamp > commitTimestamp, receiveLockResponse().IsCurrent, "timestamp=%d", timestamp)
+	}
+}

@@ -285,3 +285,11 @@ func (table *Table) CountOwners(key []byte) int {
 	}
 	return 0
 }
+
+// FindFirstWaiter returns the owner that has waited longest for key, or 0.
+func (table *Table) FindFirstWaiter(key []byte) (ownerID uint64) {
+	if lock := table.locks[string(key)]; lock != nil && len(lock.queue) > 0 {
+		return lock.queue[0].OwnerID
+	}
+	return 0
+}

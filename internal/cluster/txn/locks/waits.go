@@ -53,12 +53,24 @@ type Result struct {
 // Acquire locks range by range in key order, so that two statements on the same rows cannot deadlock. It also waits for the
 // running commits of those rows, which have released their row locks or have needed none.
 func (holder *Holder) Acquire(ctx context.Context, request kvclient.LockRequest) (Result, error) {
-	return holder.acquireLocks(ctx, request, false)
+	return holder.acquireLocks(ctx, request, waitOptions{})
+}
+
+// AcquireCurrentRow is Acquire for a request with a ConfirmedTimestamp. If the row's holder begins to commit, the
+// result of refreshTimestamp replaces that.
+func (holder *Holder) AcquireCurrentRow(ctx context.Context, request kvclient.LockRequest, refreshTimestamp func(context.Context) (uint64, error)) (Result, error) {
+	return holder.acquireLocks(ctx, request, waitOptions{refreshTimestamp: refreshTimestamp})
+}
+
+// waitOptions says what a request does while it is queued.
+type waitOptions struct {
+	yieldsHotRow     bool
+	refreshTimestamp func(context.Context) (uint64, error)
 }
 
 // LockAndRead is Acquire for the only row of a retryable transaction. hasNoOtherRead is as in CheckHotRow.
 func (holder *Holder) LockAndRead(ctx context.Context, rowKeys [][]byte, hasNoOtherRead bool) (Result, error) {
-	return holder.acquireLocks(ctx, kvclient.LockRequest{Keys: rowKeys, ReadsRows: true}, hasNoOtherRead)
+	return holder.acquireLocks(ctx, kvclient.LockRequest{Keys: rowKeys, ReadsRows: true}, waitOptions{yieldsHotRow: hasNoOtherRead})
 }
 
 // CheckHotRow returns ErrHotRow in the first attempt of a retryable transaction, if key is hot and the transaction has read no other.
@@ -70,7 +82,7 @@ func (holder *Holder) CheckHotRow(key []byte, hasNoOtherRead bool) error {
 	return nil
 }
 
-func (holder *Holder) acquireLocks(ctx context.Context, request kvclient.LockRequest, yieldsHotRow bool) (result Result, err error) {
+func (holder *Holder) acquireLocks(ctx context.Context, request kvclient.LockRequest, options waitOptions) (result Result, err error) {
 	if err := holder.scope.WaitForSilentOracle(ctx); err != nil {
 		return result, err
 	}
@@ -79,7 +91,7 @@ func (holder *Holder) acquireLocks(ctx context.Context, request kvclient.LockReq
 	}
 	rows := holder.startRenewals().addRows(request.Keys)
 	for !request.IsEmpty() {
-		if request, err = holder.lockFirstRange(ctx, request, yieldsHotRow, &result); err != nil {
+		if request, err = holder.lockFirstRange(ctx, request, options, &result); err != nil {
 			return result, err
 		}
 	}
@@ -93,7 +105,7 @@ func (holder *Holder) acquireLocks(ctx context.Context, request kvclient.LockReq
 }
 
 // lockFirstRange returns the rest of request.
-func (holder *Holder) lockFirstRange(ctx context.Context, request kvclient.LockRequest, yieldsHotRow bool, result *Result) (_ kvclient.LockRequest, err error) {
+func (holder *Holder) lockFirstRange(ctx context.Context, request kvclient.LockRequest, options waitOptions, result *Result) (_ kvclient.LockRequest, err error) {
 	owner := &holder.held.owner
 	startUptime := holder.scope.Runtime.GetUptime() - holder.Plan.queuedDuration
 	isSpeculative := request.ReadsRows && request.ConfirmedTimestamp == 0
@@ -126,9 +138,13 @@ func (holder *Holder) lockFirstRange(ctx context.Context, request kvclient.LockR
 				holder.Plan.queuedDuration = holder.scope.Runtime.GetUptime() - startUptime
 			}
 			return rest, nil
+		case response.IsTimestampOutdated && options.refreshTimestamp != nil:
+			if request.ConfirmedTimestamp, err = options.refreshTimestamp(ctx); err != nil {
+				return rest, err
+			}
 		case response.IsQueued && isSpeculative:
 			holder.queues.hotRows.SetHot(request.Keys[0], true)
-			if err := holder.CheckHotRow(request.Keys[0], yieldsHotRow); err != nil {
+			if err := holder.CheckHotRow(request.Keys[0], options.yieldsHotRow); err != nil {
 				return rest, err
 			}
 			holder.queues.expireWaiters(request.Keys[0])
@@ -154,8 +170,8 @@ func (holder *Holder) sendLockRequest(ctx context.Context, request kvclient.Lock
 			err = kv.PauseForLocks(ctx, pendingLocks)
 		}
 	}
-	// One wait can close several cycles.
-	for mayDeadlock := response.GetIsQueued() && request.Waiter != nil && !faults.IsDisabled(faults.DeadlockDetection); mayDeadlock; {
+	// One wait can close several cycles. A holder that commits is in none.
+	for mayDeadlock := response.GetIsQueued() && !response.IsTimestampOutdated && request.Waiter != nil && !faults.IsDisabled(faults.DeadlockDetection); mayDeadlock; {
 		mayDeadlock = kv.BreakDeadlock(ctx, owner)
 	}
 	return response, rest, err
