@@ -3,7 +3,10 @@ package gateway_test
 import (
 	"fmt"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
@@ -23,6 +26,7 @@ func TestSequences(t *testing.T) {
 		"initial_counter": testCounterIsPublishedWithTable, "hot_row": testGeneratingStatementIsNotForwarded, "retries": testRetriesReuseValues,
 		"cached_counter": testCachedCounterIsNotLowered, "lock_wait": testWaitingInsertTakesNewValue, "upsert_collision": testUpsertSkipsExistingValue,
 		"failing_query": testFailingQueryTakesNoValues, "recovery_margin": testValueBeyondMarginAdvancesPosition,
+		"prefetch": testNextBlockIsReservedEarly, "prefetch_in_rewrites": testPrefetchedValuesAscendThroughRewrites,
 	} {
 		t.Run(name, func(t *testing.T) { test(newFixture(t, cluster, name)) })
 	}
@@ -112,4 +116,60 @@ func testRetriesReuseValues(fixture *fixture) {
 	require.NoError(fixture, group.Wait())
 	fixture.execute("INSERT INTO t VALUES ()")
 	require.Equal(fixture, fmt.Sprint(2*clientCount*upsertCount+1), fixture.query("SELECT MAX(id) FROM t"))
+}
+
+func testNextBlockIsReservedEarly(fixture *fixture) {
+	const initialRowCount, batchLength, batchCount = 16_000, 16, 300
+	fixture.execute("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY)", "INSERT INTO t VALUES ()"+strings.Repeat(",()", initialRowCount-1))
+	meta := clustertest.ConnectMeta(fixture, fixture.cluster)
+	tables := catalog.New(concurrency.System, meta.KV, meta)
+	table, err := tables.GetTable(fixture.Context(), fixture.database, "t")
+	require.NoError(fixture, err)
+	nextID := uint64(initialRowCount + 1)
+	for range batchCount {
+		fixture.execute("INSERT INTO t VALUES ()" + strings.Repeat(",()", batchLength-1))
+		nextID += batchLength
+		require.Eventually(fixture, func() bool {
+			counter, _ := tables.GetAutoIncrement(fixture.Context(), table.Table)
+			return counter >= nextID+batchLength
+		}, time.Minute, time.Millisecond, "the next batch would wait for meta")
+		require.Contains(fixture, fixture.query("SHOW CREATE TABLE t"), fmt.Sprint("AUTO_INCREMENT=", nextID))
+	}
+	require.Empty(fixture, fixture.query("SELECT 1 FROM t HAVING MAX(id) <> COUNT(*)"), "one gateway leaves no gap")
+}
+
+// testPrefetchedValuesAscendThroughRewrites moves the counter to other keys. It deletes each row, so that no conflict hides a repeated value.
+func testPrefetchedValuesAscendThroughRewrites(fixture *fixture) {
+	const batchLength = 16
+	fixture.execute("CREATE TABLE t (id BIGINT AUTO_INCREMENT PRIMARY KEY, v INT)")
+	var isDone atomic.Bool
+	var issuedIDs sync.Map
+	var group errgroup.Group
+	for gatewayIndex := range 2 {
+		pool := fixture.openPool(gatewayIndex)
+		group.Go(func() error {
+			for batchCount, lastID := 0, int64(0); batchCount < 100 || !isDone.Load(); batchCount++ {
+				result, err := pool.ExecContext(fixture.Context(), "INSERT INTO t VALUES ()"+strings.Repeat(",()", batchLength-1))
+				if err != nil {
+					return err
+				}
+				firstID, _ := result.LastInsertId()
+				for id := firstID; id < firstID+batchLength; id++ {
+					if _, isRepeated := issuedIDs.Swap(id, nil); isRepeated || id <= lastID {
+						return fmt.Errorf("id=%d is repeated, or not above last_id=%d", id, lastID)
+					}
+					lastID = id
+				}
+				if _, err := pool.ExecContext(fixture.Context(), "DELETE FROM t WHERE id BETWEEN ? AND ?", firstID, lastID); err != nil {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	for range 3 {
+		fixture.execute("ALTER TABLE t MODIFY v VARCHAR(20)", "ALTER TABLE t MODIFY v INT")
+	}
+	isDone.Store(true)
+	require.NoError(fixture, group.Wait())
 }

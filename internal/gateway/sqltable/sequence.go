@@ -87,6 +87,8 @@ type sequence struct {
 	recoveredCounter uint64
 	// usedCount is a decaying count of the values that statements have taken, less a penalty for discarded ones.
 	usedCount uint64
+	// prefetched is nil unless the next block has been requested.
+	prefetched *prefetchedBlock
 }
 
 var maxValueByType = map[querypb.Type]uint64{
@@ -167,10 +169,16 @@ func (sequence *sequence) takeValues(ctx context.Context, schema *Schema, minimu
 			sequence.next = sequence.end
 		}
 		previousNext := sequence.next
-		if addSaturating(max(sequence.next, minimum), count) > sequence.end {
-			if sequence.timeoutCount.Load() != initialTimeoutCount {
-				return errCounterNotPersisted
+		isExhausted := func() bool { return addSaturating(max(sequence.next, minimum), count) > sequence.end }
+		if isExhausted() && sequence.timeoutCount.Load() != initialTimeoutCount {
+			return errCounterNotPersisted
+		}
+		if isExhausted() && !needsNewBlock {
+			if err := sequence.adoptPrefetch(ctx); err != nil {
+				return err
 			}
+		}
+		if isExhausted() {
 			if err := sequence.reserveBlock(ctx, minimum, count, !needsNewBlock); err != nil {
 				return err
 			}
@@ -178,6 +186,10 @@ func (sequence *sequence) takeValues(ctx context.Context, schema *Schema, minimu
 		first, sequence.lastOrigin = max(sequence.next, minimum), sequence.next
 		if sequence.next = addSaturating(first, count); sequence.next > previousNext {
 			sequence.usedCount = min(sequence.usedCount+max(count, 1), usedValueDivisor*maxSpareCount)
+		}
+		// A larger statement may yet return its values to the counter.
+		if !needsNewBlock && count > 0 && count <= maxLostValueCount {
+			sequence.startPrefetchIfDue()
 		}
 		return nil
 	})
@@ -223,11 +235,22 @@ func (cluster *Cluster) advanceSequence(ctx context.Context, schema *Schema, col
 
 func addSaturating(left, right uint64) uint64 { return left + min(right, math.MaxUint64-left) }
 
-// reserveBlock makes the block hold at least count values from minimum on.
-func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint64, allowsSpareValues bool) error {
+// decayUsedCount precedes each new block. It requires lock.
+func (sequence *sequence) decayUsedCount() {
 	if time.Since(sequence.reservedAt) > busyBlockDuration {
 		sequence.usedCount /= 2
 	}
+}
+
+// countSpareValues returns how many values from first on may be reserved without a statement that needs them. It requires lock.
+func (sequence *sequence) countSpareValues(first uint64) uint64 {
+	maxValue := sequence.schema.getMaxValue(sequence.id.getColumnIndex(sequence.schema))
+	return min(sequence.usedCount/usedValueDivisor, (maxValue-min(first, maxValue))/remainingValueDivisor)
+}
+
+// reserveBlock makes the block hold at least count values from minimum on.
+func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint64, allowsSpareValues bool) error {
+	sequence.decayUsedCount()
 	for previousNext, previousEnd := sequence.next, sequence.end; ; {
 		entry, counter, err := sequence.readCounter(ctx)
 		if err != nil {
@@ -245,8 +268,7 @@ func (sequence *sequence) reserveBlock(ctx context.Context, minimum, count uint6
 		writeCount := sequence.writeCount.Add(1)
 		if allowsSpareValues {
 			end = max(end, sequence.requestedMinimum.Load())
-			maxValue := sequence.schema.getMaxValue(sequence.id.getColumnIndex(sequence.schema))
-			end += min(sequence.usedCount/usedValueDivisor, (maxValue-min(end, maxValue))/remainingValueDivisor)
+			end += sequence.countSpareValues(end)
 		}
 		if entry.Exists() && addSaturating(start, count) <= counter {
 			// This gateway caches counter as a lower bound. A new revision keeps returnValues on another from lowering it.
@@ -404,9 +426,13 @@ func (table *Table) PeekNextAutoIncrementValue(ctx *sql.Context) (value uint64, 
 // peekNextValue returns the next AUTO_INCREMENT value of schema without reserving it.
 func (cluster *Cluster) peekNextValue(ctx context.Context, schema *Schema) (value uint64, err error) {
 	shared := cluster.getSequence(schema, schema.generatedColumn)
-	isStalled, err := shared.runUnlessStalled(ctx, *shared.stalled.Load(), schema, func() (err error) {
+	isStalled, err := shared.runUnlessStalled(ctx, *shared.stalled.Load(), schema, func() error {
+		prefetched, err := shared.waitForPrefetch(ctx)
+		if err != nil {
+			return err
+		}
 		// A dump needs a value above those of all gateways.
-		if _, value, err = shared.readCounter(ctx); value == shared.end {
+		if _, value, err = shared.readCounter(ctx); value == shared.end || value == prefetched.end && prefetched.first == shared.end && value > shared.end {
 			value = shared.next
 		}
 		return err
