@@ -132,7 +132,7 @@ The limit alone did not start those 340 nodes within 40 s, because each meta nod
 A stale route is harmless, because stores check epochs. Only the leader reports a dropped keyspace.
 
 **The feed.** Every meta node follows the queue through its own etcd member. A follower confirms by a linearizable read four times a second that it keeps up, and sends at least an empty batch as often.
-A worker leaves it after 750 ms of silence. The first 8 workers stay with the leader, so that a small cluster's claims take no further hop.
+A worker leaves it after 750 ms of silence, for the other follower, then for 2 s of the leader's feed, and only then for an etcd watch. The first 8 workers stay with the leader, so that a small cluster's claims take no further hop.
 
 ## Measured
 

@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	// minDirectWatchDuration separates the attempts to use the feed, since a new etcd watch may take 100 ms to catch up.
-	minDirectWatchDuration = 2 * time.Second
+	// minFallbackDuration separates the attempts to use the preferred feed, since a new etcd watch may take 100 ms to catch up.
+	minFallbackDuration = 2 * time.Second
 	// A follower sends a batch, which may be empty, at least every FeedKeepaliveInterval.
 	FeedKeepaliveInterval = 250 * time.Millisecond
 	followerFeedTimeout   = 3 * FeedKeepaliveInterval
@@ -39,6 +39,8 @@ type feedSubscription struct {
 	onChange      func([]metakv.Entry) bool
 	// isEnded means that onChange has returned false.
 	isEnded bool
+	// fallbackEndUptime is 0 unless the subscription uses a fallback, which it leaves with the first change after that time.
+	fallbackEndUptime time.Duration
 }
 
 func (store feedStore) Watch(ctx context.Context, prefix string, afterRevision int64, onChange func([]metakv.Entry) bool) (err error) {
@@ -47,36 +49,44 @@ func (store feedStore) Watch(ctx context.Context, prefix string, afterRevision i
 	}
 	subscription := &feedSubscription{client: store.client, afterRevision: afterRevision, onChange: onChange}
 	for !subscription.isEnded && err == nil {
-		if subscription.followLeader(ctx) {
-			subscription.followFollowers(ctx)
+		subscription.fallbackEndUptime = 0
+		feedError := subscription.followLeader(ctx, len(store.client.listFollowers()) > 0)
+		if status.Code(feedError) == codes.ResourceExhausted {
+			if subscription.followFollowers(ctx); !subscription.isEnded {
+				// Followers lag when etcd is slow, and the leader's feed costs it much less than an etcd watch.
+				subscription.startFallback()
+				feedError = subscription.followLeader(ctx, false)
+			}
 		}
-		if retryUptime := store.client.Runtime.GetUptime() + minDirectWatchDuration; !subscription.isEnded {
-			err = store.Store.Watch(ctx, prefix, subscription.afterRevision, func(changes []metakv.Entry) bool {
-				return subscription.deliverChanges(changes) && store.client.Runtime.GetUptime() < retryUptime
-			})
+		if feedError != nil && !subscription.isEnded {
+			subscription.startFallback()
+			err = store.Store.Watch(ctx, prefix, subscription.afterRevision, subscription.deliverChanges)
 		}
 	}
 	return err
 }
 
+func (subscription *feedSubscription) startFallback() {
+	subscription.fallbackEndUptime = subscription.client.Runtime.GetUptime() + minFallbackDuration
+}
+
 func (subscription *feedSubscription) deliverChanges(changes []metakv.Entry) (shouldContinue bool) {
 	subscription.afterRevision = changes[len(changes)-1].ModRevision
 	subscription.isEnded = !subscription.onChange(changes)
-	return !subscription.isEnded
+	return !subscription.isEnded && (subscription.fallbackEndUptime == 0 || subscription.client.Runtime.GetUptime() < subscription.fallbackEndUptime)
 }
 
-// followLeader follows one redirect. It returns after any other failure, or once the subscription has ended.
-func (subscription *feedSubscription) followLeader(ctx context.Context) (isReferred bool) {
-	attemptCount, client := 0, subscription.client
-	_ = client.transport.CallLeader(ctx, metakv.WatchTimeout, func(ctx context.Context, connection grpc.ClientConnInterface) error {
-		err := subscription.receiveBatches(ctx, connection, &pb.WatchJobQueueRequest{AcceptsReferral: len(client.listFollowers()) > 0}, func(bool) {})
+// followLeader follows one redirect, and otherwise returns the result of receiveBatches.
+func (subscription *feedSubscription) followLeader(ctx context.Context, acceptsReferral bool) error {
+	attemptCount, err := 0, errFeedEnded
+	_ = subscription.client.transport.CallLeader(ctx, metakv.WatchTimeout, func(ctx context.Context, connection grpc.ClientConnInterface) error {
+		err = subscription.receiveBatches(ctx, connection, &pb.WatchJobQueueRequest{AcceptsReferral: acceptsReferral}, func(bool) {})
 		if attemptCount++; attemptCount == 1 && rpc.IsRejectedByMeta(err) {
 			return err
 		}
-		isReferred = status.Code(err) == codes.ResourceExhausted
 		return errFeedEnded
 	})
-	return isReferred
+	return err
 }
 
 // followFollowers uses each follower until it fails or falls silent.
@@ -99,7 +109,7 @@ func (subscription *feedSubscription) followFollowers(ctx context.Context) {
 	}
 }
 
-// receiveBatches returns nil once the subscription has ended. It calls setWaiting around the delivery of each batch.
+// receiveBatches returns nil once deliverChanges returns false. It calls setWaiting around the delivery of each batch.
 func (subscription *feedSubscription) receiveBatches(ctx context.Context, connection grpc.ClientConnInterface, request *pb.WatchJobQueueRequest, setWaiting func(bool)) error {
 	request.AfterRevision = subscription.afterRevision
 	stream, err := pb.NewMetaClient(connection).WatchJobQueue(ctx, request)
