@@ -104,7 +104,7 @@ This is a recovery rule, since takeovers decide who may serve a disk. It must be
 | A deposed leader answers from memory | Every group writes under the leader's fence, even without a record. |
 
 `TestRegistrationsShareWritesAndSeeEachOther` registers 600 stores twice in at most 20 transactions, instead of 1,800, and checks each pair. The simulation runs this code in all scenarios of restarts and old disks,
-but no scenario has been shown to fail without the second row.
+but no scenario fails without the second row: that needs two takeovers in one group, each beside a running earlier process. The unit test does.
 
 ## Meta's own slowness
 
@@ -124,7 +124,7 @@ The retries of a node without meta took 3 to 7% of a core, against 0.5 to 0.8% w
 The limit alone did not start those 340 nodes within 40 s, because each meta node got only 8% of a core beside the retrying clients. So the table below also gives the meta processes a higher priority, and the limit's own gain is **not measured**.
 `cluster start` now gives the meta nodes of a large cluster a head start.
 
-**Still unbounded:** each registration of an old disk checks the whole directory, concurrently with the others, and also after its caller has left.
+**Old disks.** Each registration of one checks the whole directory. Two checks run at once; another one that has waited for a second counts as failed, so its store is refused and asks again.
 
 ## Followers
 

@@ -19,8 +19,10 @@ const (
 	// maxAssessmentInterval keeps a pause during one assessment from delaying the next by 20 times as much.
 	maxAssessmentInterval = 5 * time.Second
 	// assessmentDutyDivisor limits the assessment to a twentieth of one core.
-	assessmentDutyDivisor = 20
-	heartbeatWaitTimeout  = time.Second
+	assessmentDutyDivisor   = 20
+	heartbeatWaitTimeout    = time.Second
+	maxRedundancyCheckCount = 2
+	redundancySlotTimeout   = time.Second
 	// minHoleAge exceeds the life of the holes that a split or a failover leaves in the directory.
 	minHoleAge = registry.LivenessTimeout
 )
@@ -45,6 +47,13 @@ func (leader *leader) checkScrubbedRedundancy(storeID uint64, minScrubTime time.
 	defer cancel()
 	startTime := concurrency.GetMonotonicTime(leader.runtime)
 	_ = leader.registry.WaitForCurrentLiveness(ctx)
+	// A check reads the whole directory, and every store of a restored zone asks for one each second.
+	slotContext, cancelSlot := leader.runtime.WithTimeout(leader.ctx, redundancySlotTimeout)
+	defer cancelSlot()
+	if err := leader.redundancySlots.Acquire(slotContext); err != nil {
+		return fmt.Errorf("%d other checks of all ranges are running; try again: %w", maxRedundancyCheckCount, err)
+	}
+	defer leader.redundancySlots.Release()
 	stores := leader.registry.ListStores()
 	for index, store := range stores {
 		if store.LastContactTime.Before(startTime) || !minScrubTime.IsZero() && !store.IsScrubbedSince(minScrubTime) {

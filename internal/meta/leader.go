@@ -43,6 +43,7 @@ type leader struct {
 	// subscriberCount is that of the calls of WatchJobQueue which this leader serves.
 	subscriberCount atomic.Int64
 	storeLists      *storeListPublisher
+	redundancySlots *concurrency.Semaphore
 	// requestedDropRevision is the latest revision that a heartbeat has asked the stores to persist.
 	requestedDropRevision atomic.Int64
 	// isDirectoryInherited is true if the period began with a recent copy of the predecessor's directory.
@@ -138,7 +139,7 @@ func (server *Server) loadLeader(ctx context.Context, group *concurrency.Group) 
 	leader := &leader{
 		ctx: ctx, meta: server.meta, runtime: server.runtime,
 		directory: server.directory, directoryID: server.runtime.Uint64() | 1, isDirectoryInherited: server.hasRecentDirectory(),
-		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength),
+		reportQueue: concurrency.NewQueue[reportPage](server.runtime, reportQueueLength), redundancySlots: concurrency.NewSemaphore(server.runtime, maxRedundancyCheckCount),
 	}
 	server.member.BeginLeadership()
 	if leader.oracle, err = server.startOracle(ctx); err != nil {
