@@ -148,7 +148,7 @@ A worker leaves it after 750 ms of silence, for the other follower, then for 2 s
 
 That is 340 and 220 bytes per pair of stores for the start and for the restart of a third. d859ed1e wrote 61,000 and 30,000 with 400 stores.
 In the last step, 82 stores counted as dead until their processes had started. An attempt with 400 stores on four cores did not start, since idle stores alone need three.
-`store_changes_resend_store_list` checks 48 stores in every test run.
+`store_changes_resend_store_list` checks 48 stores in every test run: the lists take 103 bytes per pair, and 756 if they are sent whole at the same limited rate.
 
 `go run ./test/failover -capacity 1000 -share 0.6 -rows 200000 -ranges 50 -stores 3 -faults none:meta,kill:meta,freeze:meta -runs 3 -fault-duration 3s`, on four shared cores, with the leaderless timestamps:
 
@@ -158,4 +158,20 @@ In the last step, 82 stores counted as dead until their processes had started. A
 | The meta leader is killed | 18, 18, 17 |
 | It is frozen | 15, 40, 14 |
 
-A statement still waits for an election if it needs etcd: a gateway's first use of a table, a schema change, a named lock, and an `AUTO_INCREMENT` block that runs out.
+That workload generates no `AUTO_INCREMENT` values. A statement still waits for an election if it needs etcd: a gateway's first use of a table, a schema change, a named lock,
+an insert into a table that generates few values, and a counter that passes its [recovery margin](bugs/recovered-meta-reissues-deleted-id.md).
+
+## `AUTO_INCREMENT` blocks
+
+A busy gateway's block lasts 5 to 10 s, and all its inserts into that table waited for the next one. By that arithmetic, an election of 0.5 s stalled them on 5 to 10% of the gateways.
+A gateway now reserves the next block in the background once half of the current one is left, if that has at least 64 values. Its effect on an election was not measured.
+
+| Hazard | Why it is harmless |
+|---|---|
+| No schema lease covers the write, and a rewrite moves the counter, or a statement resets it | The write requires the table's version to be current, and a move requires the counter's revision. |
+| Values descend on a gateway | A block below the current one is discarded. |
+| A recovery of meta issues the values again | The stores record the counter before the first value is used, by the same rule as before. |
+| A failed statement lowers the counter below the block | It lowers it only at the revision of its own reservation. |
+| A gap on a single gateway | A statement that exhausts the block waits for the prefetch, and an adjacent block extends it. `SHOW CREATE TABLE` ignores an adjacent one. |
+
+A gateway that stops now loses up to one and a half blocks. `TestSequences/prefetch_in_rewrites` checks the values through six rewrites; it does not force a write between a move's read and its commit.
