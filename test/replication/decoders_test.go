@@ -59,6 +59,18 @@ func TestClientsDecodeEveryType(t *testing.T) {
 			require.Len(t, actual, len(expected))
 		})
 	}
+	t.Run("definitions", func(t *testing.T) {
+		// Maxwell takes the meaning of the events from these columns.
+		for _, text := range []string{
+			"SELECT schema_name, default_character_set_name FROM information_schema.schemata WHERE schema_name = ?",
+			"SELECT table_name, sets.character_set_name FROM information_schema.tables JOIN information_schema.collation_character_set_applicability AS sets " +
+				"ON table_collation = sets.collation_name WHERE table_schema = ?",
+			"SELECT table_name, column_name, data_type, character_set_name, ordinal_position, column_type, datetime_precision, column_key FROM information_schema.columns WHERE table_schema = ?",
+			"SELECT table_name, column_name, ordinal_position FROM information_schema.key_column_usage WHERE constraint_name = 'PRIMARY' AND table_schema = ?",
+		} {
+			require.ElementsMatch(t, queryRows(t, reference, text, "typed"), queryRows(t, gateway, text, "typed"), text)
+		}
+	})
 	t.Run("replica", func(t *testing.T) {
 		executeStatements(t, reference, "DROP DATABASE typed")
 		replica.FollowGateway(t, 0)

@@ -106,6 +106,8 @@ func replaceDefaults(ctx *sql.Context, rows []sql.Row, fields, columns sql.Schem
 				if hasPrecision {
 					row[findField("datetime_precision")] = uint32(temporal.Precision())
 				}
+			} else if column.Type.Type() == sqltypes.Date {
+				row[findField("datetime_precision")] = nil
 			}
 			// The engine divides the limit of a TEXT, which counts bytes, by the length of the widest character.
 			if column.Type.Type() == sqltypes.Text {
