@@ -123,7 +123,10 @@ func testVariables(fixture sourceFixture) {
 		require.Equal(fixture, expected, fixture.queryValue(session, text), text)
 	}
 	require.Empty(fixture, queryRows(fixture, session, "SHOW REPLICA STATUS"))
-	fixture.requireError(session, 1235, "SET sql_log_bin = 0")
+	fixture.requireError(session, 1235, "SET @@SESSION.SQL_LOG_BIN= 0")
+	executeStatements(fixture.T, session, "SET NAMES utf8mb4", "SET sql_log_bin = 1", "LOCK TABLES shop.items READ")
+	fixture.requireError(session, 1192, "FLUSH TABLES WITH READ LOCK")
+	executeStatements(fixture.T, session, "UNLOCK TABLES")
 }
 
 func testReadLock(fixture sourceFixture) {

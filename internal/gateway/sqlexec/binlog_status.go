@@ -66,7 +66,9 @@ func formatGTIDsBefore(status binlog.Status, position binlog.Position) string {
 // readBinlogVariables returns at least the values of names, or nil if the binlog is disabled.
 func (session *Session) readBinlogVariables(ctx *sql.Context, mayWait bool, names ...string) (map[string]any, error) {
 	reader := session.executor.cluster.Binlog
-	settings, err := reader.GetSettings(ctx)
+	settingsContext, cancel := context.WithTimeout(ctx, settingReadTimeout)
+	defer cancel()
+	settings, err := reader.GetSettings(settingsContext)
 	if errors.Is(err, binlog.ErrDisabled) {
 		return nil, nil
 	} else if err != nil {
@@ -146,9 +148,11 @@ func correctBinlogVariables(ctx *sql.Context, rows []sql.Row) {
 	}
 }
 
-// checkSessionLogging rejects sql_log_bin=0 while the binlog is enabled, which has every write.
-func (session *Session) checkSessionLogging(ctx *sql.Context, stored any) error {
-	if stored != int8(0) {
+// checkSessionLogging follows a SET. It rejects sql_log_bin=0 while the binlog is enabled, which has every write.
+func (session *Session) checkSessionLogging(ctx *sql.Context, set *ast.Set) error {
+	if session.assignedVariables[sessionLoggingVariable] != int8(0) || !slices.ContainsFunc(set.Exprs, func(assignment *ast.SetVarExpr) bool {
+		return strings.HasSuffix(assignment.Name.Name.Lowered(), sessionLoggingVariable)
+	}) {
 		return nil
 	}
 	values, err := session.readBinlogVariables(ctx, false)

@@ -30,6 +30,9 @@ func (session *Session) flushTables(ctx *sql.Context, flush *ast.Flush) error {
 	if err := session.requireGlobalPrivilege(sql.PrivilegeType_Reload); err != nil || session.readLock.isHeld {
 		return err
 	}
+	if flush.Option.ReadLock && session.tableLocks != nil {
+		return sqlerror.TablesLocked.New("Can't execute the given command because you have active locked tables")
+	}
 	// No table has anything to flush.
 	if err := session.commitImplicitly(ctx); err != nil || !flush.Option.ReadLock {
 		return err

@@ -128,8 +128,6 @@ func (session *Session) SetSessionVariable(ctx *sql.Context, name string, value 
 		session.GetLastQueryInfo().LastInsertId.Store(int64(insertID))
 	} else if name == sql.AutoCommitSessionVar && stored == int8(1) && !session.settings.isAutocommit {
 		session.hasEnabledAutocommit = true
-	} else if name == sessionLoggingVariable {
-		return session.checkSessionLogging(ctx, stored)
 	} else if name == "sql_mode" {
 		// value can be a bit mask.
 		return scalar.CheckSetting(name, stored)

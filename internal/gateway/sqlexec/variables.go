@@ -211,6 +211,9 @@ func (session *Session) executeSet(ctx *sql.Context, statement *sqlparse.Stateme
 			err = session.moveToNextTransaction(ctx, name, previous)
 		}
 	}
+	if err == nil {
+		err = session.checkSessionLogging(ctx, set)
+	}
 	if err == nil && session.hasEnabledAutocommit && !session.readLock.isHeld {
 		err = session.commitTransaction(ctx)
 	}

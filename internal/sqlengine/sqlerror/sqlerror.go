@@ -67,6 +67,7 @@ const (
 	NullablePrimaryKey         Code = 1171
 	TooManyRows                Code = 1172
 	UnknownKey                 Code = 1176
+	TablesLocked               Code = 1192
 	TransactionTooLarge        Code = 1197
 	LockWaitTimeout            Code = 1205
 	WrongArguments             Code = 1210
