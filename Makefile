@@ -95,6 +95,7 @@ chaos: $(RANGEFILL_MYSQLD) $(RANGEFILL_RCLONE)
 		-args -full -seed=$(or $(SEED),0) -seed-count=$(or $(SEEDS),5)
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/knownbugs -parallel $(or $(PARALLEL),2) -args -full
 	CGO_ENABLED=0 go test -tags $(TAGS),faultinject -count=1 -timeout 0 ./test/simulation -run WithoutSafeguard -args -rare-safeguards
+	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/differential -run OperationPairs -args -pair-kills -first-pair 68 -pair-step 35
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/replication -run UnderFaults -args -rounds 12 -fault-interval 2s
 	CGO_ENABLED=0 go test -tags $(TAGS) -count=1 -timeout 0 -v ./test/upgrade -run Rolling -args -full
 

@@ -71,7 +71,11 @@ var pairOperations = []string{
 // definition must stay, the tables must restore with their constraints, and a MySQL replica must have the same ones.
 func TestOperationPairs(t *testing.T) {
 	t.Parallel()
-	cluster := clustertest.Start(t, localcluster.Config{BinaryPath: clustertest.BuildBinary(t, "faultinject"), MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2})
+	config := localcluster.Config{BinaryPath: clustertest.BuildBinary(t, "faultinject"), MetaCount: 1, StoreCount: 3, WorkerCount: 1, GatewayCount: 2}
+	if *killsPublisher {
+		config.LeaseTTL = 2 * time.Second
+	}
+	cluster := clustertest.Start(t, config)
 	trial := pairTrial{cluster: cluster, replica: replicatest.FollowEmptyCluster(t, cluster)}
 	for gatewayIndex, address := range cluster.GetAddresses(node.RoleGateway) {
 		pool, err := sqlclient.Open([]string{address}, cluster.CertsDirectory, func(config *mysql.Config) { trial.password = config.Passwd })
