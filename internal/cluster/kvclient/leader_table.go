@@ -170,16 +170,18 @@ func (table *leaderTable) listGaps(keyspaceIDs []uint32) (gaps []*pb.Span) {
 	boundaries, leaderCount := slices.Sorted(maps.Keys(table.coverageChanges)), 0
 	for _, keyspaceID := range keyspaceIDs {
 		keyspace := keys.MakeKeyspaceSpan(keyspaceID)
-		for startKey, endKey := string(keyspace.StartKey), ""; startKey < string(keyspace.EndKey); startKey = endKey {
+		for startKey := string(keyspace.StartKey); startKey < string(keyspace.EndKey); {
 			for ; len(boundaries) > 0 && boundaries[0] <= startKey; boundaries = boundaries[1:] {
 				leaderCount += table.coverageChanges[boundaries[0]]
 			}
-			if endKey = string(keyspace.EndKey); len(boundaries) > 0 {
+			endKey := string(keyspace.EndKey)
+			if len(boundaries) > 0 {
 				endKey = min(endKey, boundaries[0])
 			}
 			if leaderCount == 0 {
 				gaps = append(gaps, &pb.Span{StartKey: []byte(startKey), EndKey: []byte(endKey)})
 			}
+			startKey = endKey
 		}
 	}
 	return gaps

@@ -373,6 +373,7 @@ func checkMaxLag(cluster testCluster, replica *binlogtest.Replica) {
 	// Nobody has to resume the job for its consumers to get the error.
 	cluster.requireEnd(replica, binlog.ErrGap, "max_lag=10s")
 	require.Contains(t, cluster.requireState(admin.BinlogFailed).Problem, "max_lag=10s")
-	require.NoError(t, cluster.Jobs.Resume(ctx, settings.JobId))
+	_, err = cluster.Enable(ctx, binlogrecord.Options{})
+	require.NoError(t, err)
 	require.ErrorContains(t, cluster.Jobs.Wait(ctx, settings.JobId), "max_lag=10s")
 }

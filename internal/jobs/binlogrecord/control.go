@@ -84,6 +84,14 @@ func (controller *Controller) Enable(ctx context.Context, options Options) (*pb.
 		if err != nil {
 			return nil, err
 		}
+		if settings.JobId != 0 && settings.KeyspaceId == 0 && settings.Failure == "" {
+			// accept-old-meta ends a job without its rollback.
+			job, err := controller.jobs.GetStatus(ctx, settings.JobId)
+			if err != nil {
+				return nil, err
+			}
+			settings.Failure = job.Error
+		}
 		next := options.applyTo(settings.Options)
 		switch {
 		case hasSubmitted && (settings.JobId == 0 || settings.Failure != ""):
@@ -123,7 +131,10 @@ func (controller *Controller) submitJob(ctx context.Context, previous binlog.Set
 		}
 	}
 	result, err := queue.CommitUntilKnown(ctx, controller.runtime, controller.metadata, append(conditions, previous.IsUnchanged), slices.Concat(operations, replaceLog(previous, next))...)
-	return result.IsApplied, err
+	if err != nil || previous.JobId == 0 {
+		return result.IsApplied, err
+	}
+	return result.IsApplied, controller.finishJob(ctx, previous.JobId, previous.Failure)
 }
 
 // replaceLog returns the operations that store next, and release all that the log of previous holds.
@@ -155,15 +166,26 @@ func (controller *Controller) Disable(ctx context.Context) (wasEnabled bool, _ e
 	if jobID == 0 {
 		return false, nil
 	}
-	// A running job would finish by itself, but not a paused one.
-	err := controller.jobs.UpdateJob(ctx, jobID, func(job *pb.Job) error {
-		if !job.IsFinished() && job.Failure == nil {
-			job.State, job.WaitReason, job.FinishedUnixMilliseconds = pb.JobState_JOB_STATE_SUCCEEDED, "", controller.runtime.Now().UnixMilli()
-		}
-		return nil
-	})
-	if err != nil && !errors.Is(err, queue.ErrJobNotFound) {
+	if err := controller.finishJob(ctx, jobID, ""); err != nil {
 		return true, err
 	}
 	return true, controller.catalog.PersistOnMajority(ctx)
+}
+
+// finishJob ends the job of a log that is disabled or, if failure is set, has failed. Only a running job would end by itself.
+func (controller *Controller) finishJob(ctx context.Context, jobID uint64, failure string) error {
+	err := controller.jobs.UpdateJob(ctx, jobID, func(job *pb.Job) error {
+		if job.IsFinished() || job.Failure != nil {
+			return nil
+		}
+		job.State, job.WaitReason, job.FinishedUnixMilliseconds = pb.JobState_JOB_STATE_SUCCEEDED, "", controller.runtime.Now().UnixMilli()
+		if failure != "" {
+			job.State, job.Failure = pb.JobState_JOB_STATE_ROLLED_BACK, pb.NewJobFailure(pb.FailureKind_FAILURE_KIND_BINLOG, "%s", failure)
+		}
+		return nil
+	})
+	if errors.Is(err, queue.ErrJobNotFound) {
+		return nil
+	}
+	return err
 }
