@@ -24,7 +24,7 @@ const (
 	// closingDelay is the age of an interval's end. A commit that reaches its leader later than that after its timestamp has to take another.
 	closingDelay = 100 * time.Millisecond
 	// Polls are pollIntervalPerReplica apart for each replica of a store, within these limits.
-	pollIntervalPerReplica           = 25 * time.Microsecond
+	pollIntervalPerReplica           = 50 * time.Microsecond
 	minPollInterval, maxPollInterval = 100 * time.Millisecond, time.Second
 	// maxIdleDuration is how far the head stays behind while nothing is written.
 	maxIdleDuration = 250 * time.Millisecond
