@@ -4,7 +4,7 @@
 bulk:    times the recording and the serving of a backlog of transactions with 1,000 rows each.
 small:   does the same for transactions of one row.
 traffic: compares the application's latency with the binlog off and on, alternately, and samples the lag.
-build:   samples the lag during traffic, 50 range changes per second and an index build.
+build:   does the same during traffic, 50 range changes per second and an index build.
 idle:    compares the CPU time and the awake replicas of an idle cluster with many ranges.
 largest: reports the worker's memory for one transaction of 850 MB. It needs 8 GB of disk space.
 faults:  reports the greatest lag after a fault of each role.
@@ -165,16 +165,18 @@ def measure_traffic(cluster: Cluster, options: argparse.Namespace) -> None:
 
 def measure_build(cluster: Cluster, options: argparse.Namespace) -> None:
     cluster.run("workload", "init", "--rows", str(options.rows), "--ranges", str(options.ranges))
-    cluster.run("binlog", "enable")
     commands = [
         ("workload", "run", "--rate", str(options.rate), "--duration", options.duration),
         ("churn", "--rate", "50", "--duration", options.duration),
         ("sql", "-e", "CREATE INDEX idx_customer ON shop.orders (customer_id, created_at)"),
     ]
-    with concurrent.futures.ThreadPoolExecutor(len(commands)) as executor:
-        outputs, lags = cluster.sample_lag(lambda: list(executor.map(lambda command: cluster.run(*command), commands)))
-    print(outputs[0].splitlines()[-1])
-    print(f"{lags} gap_count={cluster.sum_metric('worker', 'rangefill_kvclient_version_gaps_total'):.0f}")
+    for mode in ("disable", "enable") * 2:
+        cluster.run("binlog", mode)
+        with concurrent.futures.ThreadPoolExecutor(len(commands)) as executor:
+            outputs, lags = cluster.sample_lag(lambda: list(executor.map(lambda command: cluster.run(*command), commands)))
+        gap_count = cluster.sum_metric("worker", "rangefill_kvclient_version_gaps_total")
+        print(f"{mode:7} {outputs[0].splitlines()[-1]} {lags} gap_count={gap_count:.0f}", flush=True)
+        cluster.run("sql", "-e", "DROP INDEX idx_customer ON shop.orders")
 
 
 def measure_idle(cluster: Cluster, options: argparse.Namespace) -> None:
