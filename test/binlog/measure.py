@@ -90,7 +90,7 @@ def measure_backlog(cluster: Cluster, options: argparse.Namespace, write_rows: C
     start_cpu = {role: cluster.get_cpu_seconds(role) for role in ("worker", "store")}
     cluster.run("job", "resume", job_id)
     start_time = time.monotonic()
-    while not 0 < cluster.sum_metric("worker", "rangefill_binlog_lag_seconds") < 0.5:
+    while not 0 < cluster.sum_metric("worker", "rangefill_binlog_lag_seconds") < 1:
         time.sleep(0.05)
     seconds, row_count = time.monotonic() - start_time, cluster.sum_metric("worker", "rangefill_binlog_rows_total")
     costs = " ".join(f"{role}_cpu_microseconds={(cluster.get_cpu_seconds(role) - start) / row_count * 1e6:.1f}" for role, start in start_cpu.items())

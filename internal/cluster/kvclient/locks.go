@@ -142,10 +142,15 @@ func (client *Client) resolveTransactions(ctx context.Context, locks []*pb.Lock)
 
 // resolveTransaction sets the transaction's status, and resolves its locks if it has finished.
 func (client *Client) resolveTransaction(ctx context.Context, transaction *lockingTransaction) (err error) {
-	locks := transaction.locks
-	if transaction.status, err = client.checkTransaction(ctx, locks[0]); err != nil || !transaction.isFinished() {
+	if transaction.status, err = client.checkTransaction(ctx, transaction.locks[0]); err != nil || !transaction.isFinished() {
 		return err
 	}
+	return client.applyOutcome(ctx, transaction)
+}
+
+// applyOutcome resolves the locks of a finished transaction.
+func (client *Client) applyOutcome(ctx context.Context, transaction *lockingTransaction) error {
+	locks := transaction.locks
 	lockedKeys := make([][]byte, len(locks))
 	for index, lock := range locks {
 		lockedKeys[index] = lock.Key

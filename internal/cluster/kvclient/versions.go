@@ -114,17 +114,7 @@ func (client *Client) decideLocks(ctx context.Context, locks []*pb.Lock, toTimes
 	transactions := groupLocks(locks)
 	group, groupContext := concurrency.NewGroup(ctx, client.runtime, resolveParallelism)
 	for index := range transactions {
-		group.Go(func() error {
-			transaction, backoff := &transactions[index], concurrency.Backoff{Limit: lockPollLimit}
-			for {
-				if err := client.resolveTransaction(groupContext, transaction); err != nil || transaction.isFinished() || transaction.status.GetIsPrimaryUnlocked() {
-					return err
-				}
-				if err := backoff.Wait(groupContext, client.runtime); err != nil {
-					return makeLockWaitError(transaction.locks, err)
-				}
-			}
-		})
+		group.Go(func() error { return client.decideTransaction(groupContext, &transactions[index], toTimestamp) })
 	}
 	if err := group.Wait(); err != nil {
 		return nil, false, err
@@ -137,4 +127,22 @@ func (client *Client) decideLocks(ctx context.Context, locks []*pb.Lock, toTimes
 		}
 	}
 	return laterTransactions, hasCommit, nil
+}
+
+// decideTransaction sets the transaction's status. It leaves the locks of a later commit to their gateway, which saves a log entry.
+func (client *Client) decideTransaction(ctx context.Context, transaction *lockingTransaction, toTimestamp uint64) (err error) {
+	for backoff := (concurrency.Backoff{Limit: lockPollLimit}); ; {
+		transaction.status, err = client.checkTransaction(ctx, transaction.locks[0])
+		switch {
+		case err != nil:
+			return err
+		case transaction.isFinished() && transaction.status.CommitTimestamp <= toTimestamp:
+			return client.applyOutcome(ctx, transaction)
+		case transaction.isFinished() || transaction.status.GetIsPrimaryUnlocked():
+			return nil
+		}
+		if err := backoff.Wait(ctx, client.runtime); err != nil {
+			return makeLockWaitError(transaction.locks, err)
+		}
+	}
 }

@@ -21,8 +21,10 @@ import (
 )
 
 const (
-	// closingDelay is the age of an interval's end. A commit that reaches its leader later than that after its timestamp has to take another.
-	closingDelay = 100 * time.Millisecond
+	// An interval ends in the past, since a commit that reaches its leader after the poll has to take another timestamp. The delay is
+	// closingDelayFactor times the duration of an interval's recording, which also grows when the stores are slow, within these limits.
+	closingDelayFactor               = 4
+	minClosingDelay, maxClosingDelay = 150 * time.Millisecond, 750 * time.Millisecond
 	// Polls are pollIntervalPerReplica apart for each replica of a store, within these limits.
 	pollIntervalPerReplica           = 50 * time.Microsecond
 	minPollInterval, maxPollInterval = 100 * time.Millisecond, time.Second
@@ -53,9 +55,12 @@ type recorder struct {
 	schemaRevision    int64
 	// prunedRevision is the schema revision of the last checkpoint.
 	prunedRevision int64
-	// previousTimestamp was issued for the previous interval.
-	previousTimestamp uint64
-	intervalLength    time.Duration
+	// recentTimestamp was issued at recentUptime, and oldTimestamp at least maxClosingDelay ago.
+	recentTimestamp, oldTimestamp uint64
+	recentUptime                  time.Duration
+	// meanDuration is a moving average of the time that an interval takes.
+	meanDuration   time.Duration
+	intervalLength time.Duration
 	// intervalBytes and rowCount describe the current interval.
 	intervalBytes, rowCount             int
 	checkpointUptime, publicationUptime time.Duration
@@ -104,6 +109,7 @@ func (job *recorder) recordIntervals(ctx context.Context, transactions *txn.Clie
 	for {
 		startUptime := driver.Runtime.GetUptime()
 		hasBacklog, err := job.recordInterval(ctx)
+		job.meanDuration += (min(driver.Runtime.GetUptime()-startUptime, maxClosingDelay) - job.meanDuration) / 8
 		if err == nil && startUptime-job.checkpointUptime >= checkpointInterval {
 			err = job.commitCheckpoint(ctx)
 		}
@@ -123,8 +129,12 @@ func (job *recorder) chooseIntervalEnd(ctx context.Context) (endTimestamp uint64
 	if err != nil {
 		return 0, false, err
 	}
+	if uptime := job.driver.Runtime.GetUptime(); uptime-job.recentUptime >= maxClosingDelay {
+		job.oldTimestamp, job.recentTimestamp, job.recentUptime = job.recentTimestamp, timestamp, uptime
+	}
+	closingDelay := min(max(closingDelayFactor*job.meanDuration, minClosingDelay), maxClosingDelay)
 	// After a backward jump of its clock, the oracle advances only its counter.
-	endTimestamp, job.previousTimestamp = max(keys.AddDuration(timestamp, -closingDelay), job.previousTimestamp), timestamp
+	endTimestamp = max(keys.AddDuration(timestamp, -closingDelay), job.oldTimestamp)
 	limit := keys.AddDuration(job.resolvedTimestamp, job.intervalLength)
 	return min(endTimestamp, limit), limit < endTimestamp, nil
 }
