@@ -40,6 +40,8 @@ type bulkSocket struct {
 	socket *tcpSocket
 	// maxWindowBytes applies without traffic. windowBytes belongs to the reader, and is the value that was last set.
 	maxWindowBytes, windowBytes int
+	// unchargedBytes is indexed by bulklimit.Direction. Its elements belong to the reader and the writer.
+	unchargedBytes [2]int
 }
 
 // markAsBulk must precede the connection's use.
@@ -69,11 +71,18 @@ func (bulk *bulkSocket) resizeWindow() {
 	}
 }
 
+func (bulk *bulkSocket) chargeBytes(direction bulklimit.Direction, sizeBytes int) {
+	if bulk.unchargedBytes[direction] += sizeBytes; bulk.unchargedBytes[direction] >= bulklimit.MinChargedBytes {
+		bulk.link.WaitForTransfer(direction, bulk.unchargedBytes[direction])
+		bulk.unchargedBytes[direction] = 0
+	}
+}
+
 // finishRead follows each read of the socket. A nil *bulkSocket limits nothing.
 func (bulk *bulkSocket) finishRead(sizeBytes int) {
 	if bulk != nil && bulk.link != nil {
 		bulk.resizeWindow()
-		bulk.link.WaitForTransfer(bulklimit.Inbound, sizeBytes)
+		bulk.chargeBytes(bulklimit.Inbound, sizeBytes)
 	}
 }
 
@@ -84,7 +93,7 @@ func (bulk *bulkSocket) writeInUnits(data []byte, write func([]byte) (int, error
 	}
 	// The margin keeps the overhead of TLS records from causing a second write.
 	for unit := range slices.Chunk(data, bulk.link.GetUnitBytes()*17/16) {
-		bulk.link.WaitForTransfer(bulklimit.Outbound, len(unit))
+		bulk.chargeBytes(bulklimit.Outbound, len(unit))
 		bulk.link.WaitForWindow(bulk.socket, len(unit))
 		count, err := write(unit)
 		if writtenBytes += count; err != nil {

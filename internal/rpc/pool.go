@@ -30,7 +30,8 @@ type TrafficClass int
 const (
 	Foreground TrafficClass = iota
 	Bulk
-	// BulkControl carries the small calls of bulk work. They may take as long as those of Bulk.
+	// BulkControl carries the small calls of bulk work, and the scans of queries. They may take as long as
+	// those of Bulk, but do not pass the limits of the link.
 	BulkControl
 )
 

@@ -135,17 +135,17 @@ func (transport *networkTransport) withIdleTimer(ctx context.Context, storeID ui
 	}
 }
 
-func receiveStream[Request, Sent, Response any](ctx context.Context, transport *networkTransport, storeID uint64, request *Request,
+func receiveStream[Request, Sent, Response any](ctx context.Context, transport *networkTransport, storeID uint64, class rpc.TrafficClass, request *Request,
 	method func(pb.BulkClient, context.Context, *Request, ...grpc.CallOption) (grpc.ServerStreamingClient[Sent], error),
 	idleTimeout time.Duration, getEmptyResponse func() *Response, onResponse func(*Response) error,
 ) error {
 	ctx, timer, cancel := transport.withIdleTimer(ctx, storeID, idleTimeout)
 	defer cancel()
-	bulk, err := transport.GetBulkClient(ctx, storeID)
+	connection, err := transport.GetStoreConnection(ctx, storeID, class)
 	if err != nil {
 		return convertTransportError(ctx, storeID, err)
 	}
-	stream, err := method(bulk, ctx, request)
+	stream, err := method(pb.NewBulkClient(connection), ctx, request)
 	if err != nil {
 		return convertTransportError(ctx, storeID, err)
 	}
@@ -169,7 +169,11 @@ func receiveStream[Request, Sent, Response any](ctx context.Context, transport *
 func (transport *networkTransport) ScanBlocks(ctx context.Context, storeID uint64, request *pb.ScanBlocksRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ScanBlocksResponse) error,
 ) error {
-	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ScanBlocks, idleTimeout,
+	class := rpc.Bulk
+	if request.IsQuery {
+		class = rpc.BulkControl
+	}
+	return receiveStream(ctx, transport, storeID, class, request, pb.BulkClient.ScanBlocks, idleTimeout,
 		func() *pooledScanResponse { return &pooledScanResponse{new(pb.ScanBlocksResponse)} },
 		func(response *pooledScanResponse) error { return onResponse(response.ScanBlocksResponse) })
 }
@@ -189,7 +193,7 @@ func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64
 	}
 	response := fileResponsePool.Get().(*pb.ReadFilesResponse)
 	defer fileResponsePool.Put(response)
-	return receiveStream(ctx, transport, storeID, request, pb.BulkClient.ReadFiles, idleTimeout, func() *pb.ReadFilesResponse {
+	return receiveStream(ctx, transport, storeID, rpc.Bulk, request, pb.BulkClient.ReadFiles, idleTimeout, func() *pb.ReadFilesResponse {
 		*response = pb.ReadFilesResponse{Data: response.Data[:0]}
 		return response
 	}, onResponse)

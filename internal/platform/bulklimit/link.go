@@ -14,8 +14,8 @@ const (
 	MaxLinkUnitBytes = 128 << 10
 	minLinkUnitBytes = 16 << 10
 	linkUnitDuration = time.Millisecond
-	// A smaller transfer, such as a request or an update of a window, is charged but does not wait.
-	minDelayedBytes = 4 << 10
+	// A socket charges smaller transfers together, so that a request or an update of a window rarely waits.
+	MinChargedBytes = 4 << 10
 	// assumedLinkBytesPerSecond sizes the receive windows of a link whose capacity is unknown.
 	assumedLinkBytesPerSecond = 128e6
 	// A faster link needs several connections to fill it.
@@ -116,11 +116,11 @@ func (link *LinkLimit) WaitForTransfer(direction Direction, sizeBytes int) {
 		defer meter.addWaiters(-1)
 		_ = concurrency.Sleep(context.Background(), machine.runtime, delay)
 	}
-	for ; sizeBytes >= minDelayedBytes && link.state.pauseEndTime.Load() > int64(now); now = machine.getTime() {
+	for endTime := now + maxPauseDuration; now < min(time.Duration(link.state.pauseEndTime.Load()), endTime); now = machine.getTime() {
 		sleep(pausePollInterval)
 	}
 	if rate := link.getRate(direction); rate > 0 {
-		if delay := state.bucket.reserve(now, computeCost(sizeBytes, rate)); delay > 0 && sizeBytes >= minDelayedBytes {
+		if delay := state.bucket.reserve(now, computeCost(sizeBytes, rate)); delay > 0 {
 			state.delayCount.Add(1)
 			sleep(delay)
 		}

@@ -96,7 +96,7 @@ type socketWrite struct {
 // WaitForWindow waits until few enough bytes are in flight for socket to write sizeBytes more.
 func (link *LinkLimit) WaitForWindow(socket Socket, sizeBytes int) {
 	maxBytes := int(link.limits.getSetting(LinkWindowCount)) * link.computeWindowBytes(Outbound)
-	if maxBytes == 0 || sizeBytes < minDelayedBytes {
+	if maxBytes == 0 || sizeBytes < MinChargedBytes {
 		return
 	}
 	window, runtime, meter := &link.sendWindow, link.limits.machine.runtime, &link.limits.meters[OutboundLink]

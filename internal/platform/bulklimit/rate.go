@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// maxReservation bounds a wait, also if a process with another clock shares the bucket.
+const maxReservation = 10 * time.Second
+
 // tokenBucket is a rate limit whose whole state is one time, so that processes can share it without a lock.
 type tokenBucket struct {
 	// paidTime is when the units that were admitted so far have had their time.
@@ -18,6 +21,9 @@ func (bucket *tokenBucket) reserve(now, cost time.Duration) (delay time.Duration
 	for {
 		paidTime := bucket.paidTime.Load()
 		startTime := max(time.Duration(paidTime), now-maxTimerDelay)
+		if startTime > now+maxReservation {
+			startTime = now
+		}
 		if bucket.paidTime.CompareAndSwap(paidTime, int64(startTime+cost)) {
 			return startTime - now
 		}

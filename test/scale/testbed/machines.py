@@ -31,8 +31,9 @@ def get_address(machine: int) -> str:
 class Testbed:
     """Use it as a context manager. It needs root, a loop device for each store, and the blkio controller of cgroup version 1."""
 
-    def __init__(self, binary: str, switch: str, directory: pathlib.Path, cores: Cores, store_count: int) -> None:
+    def __init__(self, binary: str, switch: str, directory: pathlib.Path, cores: Cores, store_count: int, mtu: int) -> None:
         self.binary, self.switch_path, self.directory, self.cores = binary, switch, directory, cores
+        self.mtu = mtu
         self.store_machines = range(FIRST_STORE_MACHINE, FIRST_STORE_MACHINE + store_count)
         self.environment = dict(
             os.environ, RANGEFILL_JOIN=",".join(f"{get_address(FRONT_MACHINE)}:{port}" for port in META_PORTS), RANGEFILL_CERTS_DIR=str(directory / "certs")
@@ -71,7 +72,7 @@ class Testbed:
         if self.switch.stdout.readline() != "ready\n":
             raise RuntimeError((self.directory / "switch.log").read_text())
         for machine in range(self.store_machines.stop):
-            self.run_command(machine, "sh", "-c", f"ip link set lo up; ip address add {get_address(machine)}/24 dev tun0; ip link set tun0 mtu 60000 txqueuelen 5000 up")
+            self.run_command(machine, "sh", "-c", f"ip link set lo up; ip address add {get_address(machine)}/24 dev tun0; ip link set tun0 mtu {self.mtu} txqueuelen 5000 up")
 
     def mount_disk(self, machine: int) -> pathlib.Path:
         image, mount_point, group = self.directory / f"disk{machine}.img", self.directory / f"disk{machine}", BLKIO_ROOT / f"rangefill-testbed-{os.getpid()}-{machine}"

@@ -170,6 +170,7 @@ def main() -> None:
     for role in ("front", "worker", "store"):
         parser.add_argument(f"--{role}-cores", required=True, help="a CPU list, as for taskset")
     parser.add_argument("--stores", type=int, default=6)
+    parser.add_argument("--mtu", type=int, default=60_000, help="a smaller one costs the switch more CPU time")
     parser.add_argument("--rows", type=int, default=40_000_000)
     parser.add_argument("--ranges", type=int, default=1000)
     parser.add_argument("--verbose", action="store_true", help="print each store's waits, limits and bytes")
@@ -179,7 +180,7 @@ def main() -> None:
     with tempfile.TemporaryDirectory(prefix="rangefill-testbed-") as directory:
         switch = f"{directory}/packetswitch"
         subprocess.run(["go", "build", "-o", switch, "./packetswitch"], cwd=pathlib.Path(__file__).parent, check=True)
-        with Testbed(arguments.binary, switch, pathlib.Path(directory, "cluster"), cores, arguments.stores) as testbed:
+        with Testbed(arguments.binary, switch, pathlib.Path(directory, "cluster"), cores, arguments.stores, arguments.mtu) as testbed:
             testbed.run_rangefill("workload", "init", "--rows", arguments.rows, "--ranges", arguments.ranges, cores=cores.workers)
             print("| Case | Seconds | Least | Read p99: before; during; after | Write p99 | Guard | Failed |\n|---|---|---|---|---|---|---|", flush=True)
             for text in arguments.cases:
