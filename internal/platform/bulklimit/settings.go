@@ -63,7 +63,7 @@ var Definitions = [settingCount]Definition{
 	DiskOperationsPerSecond: {Name: SettingPrefix + "disk_operations_per_second", Min: 50, Max: math.MaxInt64, CanBeLearned: true},
 	DiskDelayMicroseconds:   {Name: SettingPrefix + "disk_delay_microseconds", Default: 1200, Min: 100, Max: 1_000_000},
 	LinkBytesPerSecond:      {Name: SettingPrefix + "link_bytes_per_second", Min: minBytesPerSecond, Max: math.MaxInt64, CanBeLearned: true},
-	LinkWindowCount:         {Name: SettingPrefix + "link_window_count", Default: 3, Min: 1, Max: 10_000},
+	LinkWindowCount:         {Name: SettingPrefix + "link_window_count", Default: 6, Min: 1, Max: 10_000},
 	LinkDelayMicroseconds:   {Name: SettingPrefix + "link_delay_microseconds", Default: 1000, Min: 100, Max: 1_000_000},
 }
 
