@@ -4,11 +4,11 @@ import (
 	"context"
 	"math"
 	"runtime"
-	"syscall"
 	"time"
 
 	"rangefill/internal/gateway/blockscan"
 	"rangefill/internal/platform/concurrency"
+	"rangefill/internal/platform/threads"
 )
 
 // While the runtime has an idle processor, it wakes a thread for every goroutine that becomes ready, which
@@ -47,25 +47,19 @@ func (controller *threadController) addSample(coreCount float64, duration time.D
 	controller.peakCoreCount, controller.windowDuration = 0, 0
 }
 
-func getCPUTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
 // adjustThreadCount runs until ctx ends.
 func adjustThreadCount(ctx context.Context) {
 	controller := threadController{threadCount: runtime.GOMAXPROCS(0), maxThreadCount: runtime.GOMAXPROCS(0)}
 	if controller.maxThreadCount <= minThreadCount {
 		return
 	}
-	sampleTime, cpuTime := time.Now(), getCPUTime()
+	sampleTime, cpuTime := time.Now(), threads.GetCPUTime()
 	for interval := cpuSampleInterval; concurrency.SleepUntilTick(ctx, concurrency.System, interval) == nil; {
 		duration, previousCPUTime := time.Since(sampleTime), cpuTime
 		if duration < cpuSampleInterval/2 {
 			continue
 		}
-		sampleTime, cpuTime = time.Now(), getCPUTime()
+		sampleTime, cpuTime = time.Now(), threads.GetCPUTime()
 		coreCount := float64(cpuTime-previousCPUTime) / float64(duration)
 		controller.addSample(coreCount, duration)
 		blockscan.SetThreadCount(controller.threadCount)

@@ -86,10 +86,11 @@ func (sender *heartbeatSender) collectReports(ctx context.Context) error {
 		if page.reports, page.requeue = manager.CollectReports(metaclient.GetReportPageLength(int(sender.storeCount.Load()))); len(page.reports) == 0 {
 			continue
 		}
+		reportCount := len(page.reports) // The sender owns the page from here on.
 		sender.nextPage.Store(&page)
 		sender.isDue.Notify()
 		_ = sender.isPageTaken.Wait(ctx)
-		_ = concurrency.Sleep(ctx, sender.store.runtime, max(time.Duration(len(page.reports))*intervalPerReport, time.Duration(sender.storeCount.Load())*intervalPerStore, minHeartbeatInterval))
+		_ = concurrency.Sleep(ctx, sender.store.runtime, max(time.Duration(reportCount)*intervalPerReport, time.Duration(sender.storeCount.Load())*intervalPerStore, minHeartbeatInterval))
 	}
 	return nil
 }
@@ -103,15 +104,12 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 		if len(page.reports) > 0 {
 			sender.isPageTaken.Notify()
 		}
-		response, err := sender.sendHeartbeat(ctx, page.reports)
+		response, err := sender.sendHeartbeat(ctx, page)
 		switch {
 		case status.Code(err) == codes.FailedPrecondition || errors.Is(err, errRefused):
 			return fmt.Errorf("heartbeat: %w", err)
 		case err != nil:
 			sender.store.Logger.Debug("heartbeat failed", slog.Any("error", err))
-			if page.requeue != nil {
-				page.requeue()
-			}
 		case response.IsRetired:
 			return errRefused // The registration shows whether the node may join as a new store.
 		case response.Refusal != "":
@@ -125,7 +123,8 @@ func (sender *heartbeatSender) sendPeriodically(ctx context.Context) error {
 	return nil
 }
 
-func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.RangeReport) (*pb.HeartbeatResponse, error) {
+// sendHeartbeat requeues and empties page unless meta has acknowledged it.
+func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, page *reportPage) (*pb.HeartbeatResponse, error) {
 	store := sender.store
 	// The age is read before the damage, so that no pass is reported without its findings.
 	statistics := &pb.StoreStatistics{IsDiskFull: store.diskSpace.isFull.Load(), ScrubAgeMilliseconds: store.getScrubAgeMilliseconds()}
@@ -136,11 +135,15 @@ func (sender *heartbeatSender) sendHeartbeat(ctx context.Context, reports []*pb.
 	ctx, cancel := sender.store.runtime.WithTimeout(ctx, heartbeatTimeout)
 	defer cancel()
 	request := store.identity.MakeHeartbeat()
-	request.Statistics, request.Reports, request.KeyspaceIds, request.StoreListVersion = statistics, reports, store.manager.ListKeyspaceIDs(), sender.storeListVersion
+	request.Statistics, request.Reports, request.KeyspaceIds, request.StoreListVersion = statistics, page.reports, store.manager.ListKeyspaceIDs(), sender.storeListVersion
 	if uptime := store.runtime.GetUptime(); store.damage.isFound.Load() && uptime >= sender.nextDamageReportUptime {
 		request.IsDatabaseDamaged, sender.nextDamageReportUptime = true, uptime+damageReportInterval
 	}
-	response, err := store.Meta.Heartbeat(ctx, request)
+	response, err := store.Meta.HeartbeatWithOptionalReports(ctx, request)
+	if page.requeue != nil && (err != nil || len(request.Reports) == 0) {
+		page.requeue()
+		*page = reportPage{}
+	}
 	if err == nil && !response.IsRetired && response.Refusal == "" {
 		if response.MetaPosition.GetAcceptanceId() != request.MetaPosition.GetAcceptanceId() {
 			// The accepted history may have admitted a peer under a start sequence that this process takes for a superseded one.

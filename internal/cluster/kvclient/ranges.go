@@ -1,6 +1,7 @@
 package kvclient
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"math"
@@ -108,12 +109,12 @@ func (client *Client) CutSpan(ctx context.Context, span *pb.Span) ([]*Piece, err
 
 // CutSpanPrefix returns the first maxPieceCount pieces of CutSpan.
 func (client *Client) CutSpanPrefix(ctx context.Context, span *pb.Span, maxPieceCount int) ([]*Piece, error) {
-	return client.appendPieces(ctx, nil, &Piece{Span: span}, maxPieceCount)
+	return client.appendPieces(ctx, nil, &Piece{Span: span}, maxPieceCount, nil)
 }
 
-func (client *Client) appendPieces(ctx context.Context, pieces []*Piece, source *Piece, maxPieceCount int) ([]*Piece, error) {
+func (client *Client) appendPieces(ctx context.Context, pieces []*Piece, source *Piece, maxPieceCount int, prefetchEndKey []byte) ([]*Piece, error) {
 	for span := source.Span; !span.IsEmpty() && len(pieces) < maxPieceCount; {
-		current, err := client.locateRange(ctx, routingKey{key: span.StartKey}, spanLookupLimit)
+		current, err := client.locateRange(ctx, routingKey{key: span.StartKey, prefetchEndKey: prefetchEndKey}, spanLookupLimit)
 		if err != nil {
 			return nil, err
 		}
@@ -132,11 +133,27 @@ type rangeRun struct {
 	runningCount int
 }
 
+// listPrefetchEndKeys returns, for each of several adjacent sources, the end of the last one, and otherwise nil. A loader
+// needs no route beyond those, and would otherwise read the whole directory.
+func listPrefetchEndKeys(sources []*Piece) [][]byte {
+	endKeys := make([][]byte, len(sources))
+	for index := len(sources) - 1; index > 0; index-- {
+		if span := sources[index].Span; bytes.Equal(sources[index-1].Span.EndKey, span.StartKey) {
+			if endKeys[index] == nil {
+				endKeys[index] = span.EndKey
+			}
+			endKeys[index-1] = endKeys[index]
+		}
+	}
+	return endKeys
+}
+
 // dispatchPieces cuts sources by the current routes and starts one task per batch.
 func (run *rangeRun) dispatchPieces(ctx context.Context, sources []*Piece) (err error) {
 	var pieces []*Piece
-	for _, source := range sources {
-		if pieces, err = run.client.appendPieces(ctx, pieces, source, math.MaxInt); err != nil {
+	prefetchEndKeys := listPrefetchEndKeys(sources)
+	for index, source := range sources {
+		if pieces, err = run.client.appendPieces(ctx, pieces, source, math.MaxInt, prefetchEndKeys[index]); err != nil {
 			return err
 		}
 	}

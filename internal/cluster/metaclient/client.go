@@ -179,13 +179,31 @@ func (client *Client) RegisterStore(ctx context.Context, request *pb.RegisterSto
 // Heartbeat sends a store's heartbeat. It sets request.ClusterId, request.ProcessId and request.BaseStoreListVersion.
 // The response's Stores are empty or the leader's whole list, and must not be modified.
 func (client *Client) Heartbeat(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	return client.sendHeartbeat(ctx, request, pb.MetaClient.Heartbeat)
+}
+
+// HeartbeatWithOptionalReports is Heartbeat, but clears request.Reports once an attempt has failed. The retries
+// of all stores would otherwise carry their pages to every meta node for as long as the leader is slow or absent.
+func (client *Client) HeartbeatWithOptionalReports(ctx context.Context, request *pb.HeartbeatRequest) (*pb.HeartbeatResponse, error) {
+	return client.sendHeartbeat(ctx, request, func(meta pb.MetaClient, ctx context.Context, request *pb.HeartbeatRequest, options ...grpc.CallOption) (*pb.HeartbeatResponse, error) {
+		response, err := meta.Heartbeat(ctx, request, options...)
+		if err != nil {
+			request.Reports = nil
+		}
+		return response, err
+	})
+}
+
+func (client *Client) sendHeartbeat(ctx context.Context, request *pb.HeartbeatRequest,
+	attempt func(pb.MetaClient, context.Context, *pb.HeartbeatRequest, ...grpc.CallOption) (*pb.HeartbeatResponse, error),
+) (*pb.HeartbeatResponse, error) {
 	request.ProcessId = client.GetProcessID()
 	if clusterID := client.clusterID.Load(); clusterID != nil {
 		request.ClusterId = *clusterID
 	}
 	base := client.GetCachedStoreList()
 	request.BaseStoreListVersion = base.Version
-	response, err := callLeader(ctx, client, attemptTimeout, pb.MetaClient.Heartbeat, request)
+	response, err := callLeader(ctx, client, attemptTimeout, attempt, request)
 	if err == nil {
 		response.Stores = base.applyChanges(response.Stores, response.IsStoreListPartial)
 	}

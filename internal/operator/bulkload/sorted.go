@@ -21,17 +21,19 @@ import (
 )
 
 const (
-	// planPrefix holds, under the lease of shard 0, DATABASE/TABLE/keyspace and one
+	// planPrefix holds, under the lease of shard 0, DATABASE/TABLE/block-keyspace and one
 	// DATABASE/TABLE/done/SHARD key per finished shard.
 	planPrefix     = "bulk-loads/plans/"
 	maxParallelism = 24
+	// A writer takes blocks of adjacent partitions, whose routes it looks up together. It gets at least minBlocksPerWriter.
+	maxBlockLength, minBlocksPerWriter = 256, 4
 )
 
 // Partitions describes sorted rows that are divided into len(SplitSuffixes)+1 partitions.
 type Partitions struct {
 	// SplitSuffixes are the ascending range boundaries, without the keyspace prefix.
 	SplitSuffixes [][]byte
-	// ShardIndex and ShardCount select every ShardCount-th partition. A ShardCount of 0 means 1.
+	// ShardIndex and ShardCount select every ShardCount-th block of partitions. A ShardCount of 0 means 1.
 	ShardIndex, ShardCount int
 	// WritePartition adds the partition's rows in key order. Keys start with writer.GetKeyspaceID().
 	WritePartition func(ctx context.Context, partitionIndex int, writer *Writer) error
@@ -41,21 +43,26 @@ type Partitions struct {
 func (load *Load) WritePartitions(ctx context.Context, keyspaceID uint32, partitions Partitions) error {
 	// Writers spend part of their time waiting for ingests.
 	parallelism := min(2*runtime.GOMAXPROCS(0), maxParallelism)
+	partitionCount, shardCount := len(partitions.SplitSuffixes)+1, max(partitions.ShardCount, 1)
+	// All shards must compute the same value.
+	blockLength := min(max(partitionCount/(shardCount*maxParallelism*minBlocksPerWriter), 1), maxBlockLength)
 	var startedCount atomic.Int64
 	group, ctx := errgroup.WithContext(ctx)
 	for range parallelism {
 		group.Go(func() error {
 			writer := load.NewWriter()
 			for ctx.Err() == nil {
-				partitionIndex := int(startedCount.Add(1)-1)*max(partitions.ShardCount, 1) + partitions.ShardIndex
-				if partitionIndex > len(partitions.SplitSuffixes) {
+				firstIndex := (int(startedCount.Add(1)-1)*shardCount + partitions.ShardIndex) * blockLength
+				if firstIndex >= partitionCount {
 					return writer.Flush(ctx)
 				}
-				if err := writer.StartSpan(ctx, MakePartitionSpan(keyspaceID, partitions.SplitSuffixes, partitionIndex)); err != nil {
-					return err
-				}
-				if err := partitions.WritePartition(ctx, partitionIndex, writer); err != nil {
-					return err
+				for partitionIndex := firstIndex; partitionIndex < min(firstIndex+blockLength, partitionCount); partitionIndex++ {
+					if err := writer.StartSpan(ctx, MakePartitionSpan(keyspaceID, partitions.SplitSuffixes, partitionIndex)); err != nil {
+						return err
+					}
+					if err := partitions.WritePartition(ctx, partitionIndex, writer); err != nil {
+						return err
+					}
 				}
 			}
 			return ctx.Err()
@@ -109,7 +116,8 @@ type shardedLoad struct {
 	mirror *metakv.Mirror
 }
 
-func (load *shardedLoad) getPlanKey() string { return load.prefix + "keyspace" }
+// getPlanKey differs from that of format 7, whose shards divide the partitions in another way.
+func (load *shardedLoad) getPlanKey() string { return load.prefix + "block-keyspace" }
 
 func (load *shardedLoad) coordinateShards(ctx context.Context) (table catalog.Table, err error) {
 	definition := load.definition
