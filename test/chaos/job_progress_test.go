@@ -56,6 +56,7 @@ var jobScenarios = []jobScenario{
 	{"child_import", []pb.JobKind{pb.JobKind_JOB_KIND_IMPORT}, []string{"import", "--table", "TABLE_NAME", "FILE_URL"}, 3},
 	{"verification", []pb.JobKind{pb.JobKind_JOB_KIND_INDEX_VERIFY}, []string{"index", "verify", "TABLE_NAME", "by_value"}, 0},
 	{"backup", []pb.JobKind{pb.JobKind_JOB_KIND_BACKUP}, []string{"backup", "create", "--to", "BACKUP_URL"}, 0},
+	{"binlog", []pb.JobKind{pb.JobKind_JOB_KIND_BINLOG}, []string{"binlog", "enable"}, 0},
 	{
 		"restore", []pb.JobKind{pb.JobKind_JOB_KIND_RESTORE, pb.JobKind_JOB_KIND_RESTORE_INDEXES},
 		[]string{"backup", "restore", "--from", "BACKUP_URL", "--table", "TABLE_NAME"}, 1,
@@ -107,11 +108,15 @@ func runJobsThroughCrashes(t *testing.T, seed uint64, scenarios []jobScenario) {
 		cluster.background.Go(func() { results <- wait() })
 	}
 	crasher.crashUntil(func() bool { return len(results) == len(commands) })
-	stopUpdates()
-	healDisk()
 	for range commands {
 		require.NoError(t, <-results)
 	}
+	if slices.ContainsFunc(scenarios, func(scenario jobScenario) bool { return scenario.name == "binlog" }) {
+		cluster.checkBinlogAcrossCrashes("shop.binlog")
+		cluster.runCommand("binlog", "disable")
+	}
+	stopUpdates()
+	healDisk()
 
 	statuses, err := cluster.client.Jobs.ListAllStatuses(cluster.makeStepContext())
 	require.NoError(t, err)
@@ -235,6 +240,9 @@ func (crasher *phaseCrasher) crashUntil(isDone func() bool) {
 	}
 	crasher.waitForAllNodes()
 	crasher.setTriggers(node.RoleWorker)
+	for _, worker := range crasher.getControllers(node.RoleWorker) {
+		worker.setLaunchTriggers()
+	}
 	crashed := slices.DeleteFunc(slices.Collect(maps.Keys(crasher.remainingPauses)), func(phase jobPhase) bool { return crasher.remainingPauses[phase] >= 0 })
 	crasher.t.Logf("crashed_phases=%v", crashed)
 	require.NotEmpty(crasher.t, crashed)

@@ -103,14 +103,14 @@ func (gateway *gateway) compareWithReplica(ctx context.Context, reader *binlog.R
 		return err
 	}
 	for _, table := range tables {
-		pairs, err := readPairs(ctx, gateway.kv, table.KeyspaceId, snapshot.GetStartTimestamp())
+		expected, err := binlogtest.ReadRows(ctx, gateway.kv, table.Table, snapshot.GetStartTimestamp())
 		if current, _ := world.tables.GetTableByID(ctx, table.TableId); current.GetKeyspaceId() != table.KeyspaceId {
 			continue
 		}
 		if err != nil {
 			return err
 		}
-		if expected := mustSucceed(binlogtest.DecodeRows(table.Table, pairs)); !maps.Equal(expected, replica.Tables[table.GetQualifiedName()]) {
+		if !maps.Equal(expected, replica.Tables[table.GetQualifiedName()]) {
 			return &binlogtest.InconsistencyError{Position: position, Cause: fmt.Errorf("table %s differs from its snapshot at timestamp=%d", table.Name, snapshot.GetStartTimestamp())}
 		}
 		world.statistics.BinlogComparisonCount++

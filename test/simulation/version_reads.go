@@ -11,6 +11,7 @@ import (
 	"slices"
 	"time"
 
+	"rangefill/internal/cluster/binlog/binlogtest"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metakv"
 	"rangefill/internal/encoding/keys"
@@ -31,18 +32,8 @@ type versionInterval struct {
 	contents    tableContents
 }
 
-// readPairs returns the rows of a table. It reads no index, so it ignores forced commits.
-func readPairs(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, timestamp uint64) (pairs []*pb.KeyValue, err error) {
-	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && err == nil; {
-		var page []*pb.KeyValue
-		page, span, err = kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: timestamp, Span: span, ForcedListTimestamp: math.MaxUint64})
-		pairs = append(pairs, page...)
-	}
-	return pairs, err
-}
-
 func readContents(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, timestamp uint64) (tableContents, error) {
-	pairs, err := readPairs(ctx, kv, keyspaceID, timestamp)
+	pairs, err := binlogtest.ReadPairs(ctx, kv, keyspaceID, timestamp)
 	contents := tableContents{}
 	for _, pair := range pairs {
 		contents[string(pair.Key)] = string(keys.TrimTuple(pair.Value))

@@ -151,12 +151,7 @@ func (cluster testCluster) requireTables(replica *binlogtest.Replica, names ...s
 	for _, name := range names {
 		table, err := cluster.GetTable(cluster.ctx, "d."+name)
 		require.NoError(t, err)
-		var pairs, page []*pb.KeyValue
-		for span := keys.MakeKeyspaceSpan(table.KeyspaceId); !span.IsEmpty(); pairs = append(pairs, page...) {
-			page, span, err = cluster.kv.ScanPage(cluster.ctx, &pb.ScanRequest{Timestamp: cluster.getTimestamp(), Span: span})
-			require.NoError(t, err)
-		}
-		expected, err := binlogtest.DecodeRows(table.Table, pairs)
+		expected, err := binlogtest.ReadRows(cluster.ctx, cluster.kv, table.Table, cluster.getTimestamp())
 		require.NoError(t, err)
 		require.NotEmpty(t, expected)
 		require.True(t, fmt.Sprint(expected) == fmt.Sprint(replica.Tables["d."+name]), "table %s has %d rows (expected %d), or other values", name, len(replica.Tables["d."+name]), len(expected))

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"regexp"
 	"slices"
 	"strings"
@@ -14,7 +15,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"rangefill/internal/cluster/binlog"
+	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/mysqlevent"
+	"rangefill/internal/encoding/keys"
 	"rangefill/internal/rpc/pb"
 )
 
@@ -28,6 +31,8 @@ type Replica struct {
 	// Tables are indexed by DATABASE.TABLE. Statements that drop or truncate a table remove its rows, and others change nothing.
 	Tables     map[string]Rows
 	Statements []string
+	// OnlyTable, if set, makes the replica skip the rows of other tables.
+	OnlyTable string
 	// Checksum covers the applied events and their positions.
 	Checksum uint64
 
@@ -105,7 +110,7 @@ func (replica *Replica) applyNextEvent() error {
 	case *replication.GTIDEvent:
 		replica.isBegun = true
 	case *replication.RowsEvent:
-		return applyRows(replica.Tables, parsed.Header.EventType, event)
+		return replica.applyRows(parsed.Header.EventType, event)
 	case *replication.XIDEvent:
 		replica.isBegun, replica.NextNumber = false, replica.NextNumber+1
 	case *replication.QueryEvent:
@@ -121,8 +126,11 @@ func (replica *Replica) applyNextEvent() error {
 
 var removalPattern = regexp.MustCompile("^(?:DROP TABLE IF EXISTS|TRUNCATE TABLE) `(.*)`$")
 
-func applyRows(tables map[string]Rows, eventType replication.EventType, event *replication.RowsEvent) error {
-	name := string(event.Table.Schema) + "." + string(event.Table.Table)
+func (replica *Replica) applyRows(eventType replication.EventType, event *replication.RowsEvent) error {
+	name, tables := string(event.Table.Schema)+"."+string(event.Table.Table), replica.Tables
+	if replica.OnlyTable != "" && name != replica.OnlyTable {
+		return nil
+	}
 	if tables[name] == nil {
 		tables[name] = Rows{}
 	}
@@ -139,8 +147,22 @@ func applyRows(tables map[string]Rows, eventType replication.EventType, event *r
 	return nil
 }
 
-// DecodeRows returns stored rows in the form that a Replica has.
-func DecodeRows(definition *pb.Table, pairs []*pb.KeyValue) (Rows, error) {
+// ReadPairs returns the stored rows of a table. It reads no index, so it ignores forced commits.
+func ReadPairs(ctx context.Context, kv *kvclient.Client, keyspaceID uint32, timestamp uint64) (pairs []*pb.KeyValue, err error) {
+	for span := keys.MakeKeyspaceSpan(keyspaceID); !span.IsEmpty() && err == nil; {
+		var page []*pb.KeyValue
+		page, span, err = kv.ScanPage(ctx, &pb.ScanRequest{Timestamp: timestamp, Span: span, ForcedListTimestamp: math.MaxUint64})
+		pairs = append(pairs, page...)
+	}
+	return pairs, err
+}
+
+// ReadRows returns a snapshot of a table in the form that a Replica has.
+func ReadRows(ctx context.Context, kv *kvclient.Client, definition *pb.Table, timestamp uint64) (Rows, error) {
+	pairs, err := ReadPairs(ctx, kv, definition.KeyspaceId, timestamp)
+	if err != nil {
+		return nil, err
+	}
 	table, err := mysqlevent.NewTable(definition)
 	if err != nil || len(pairs) == 0 {
 		return Rows{}, err
