@@ -77,8 +77,21 @@ On the virtual machines, a stated rate helped little:
 
 The mean sync was equal in both phases. But in the scan the uploads waited for the disk's limit, which bounded them, and in the ingest nothing did. A rate cannot help a machine whose capacity has just fallen below it.
 
-So a process now reads at most three uploads or fetches at once, in turns of four windows, and keeps at most three windows unacknowledged, which it reads from `SIOCOUTQ`. A slower link returns these credits later.
+So a process now reads only a few uploads or fetches at once, in turns of four windows, and keeps as many windows unacknowledged, which it reads from `SIOCOUTQ`. A slower link returns these credits later.
 A credit and unacknowledged bytes expire after 100 ms, so a dead or paused peer delays the others by no more.
+
+**It did not lower the latency on the virtual machines.** With it and the three rules, no limit collapsed:
+
+| Windows | Seconds | Round trip, ms: p90 (baseline) | Write p99, ms (baseline) |
+|---|---|---|---|
+| 3 | 28.1 | 27 (14) | 762 (185) |
+| 1 | 48.5 | 29 (15) | 1,508 (1,436) |
+| **6** | 21.7 | 30 (27) | 1,303 (1,072) |
+
+Two gateways lost over half of their cores from the second build on, so those latencies say nothing. But one window at half the throughput left the round trip as long as six did.
+So the guess that a queue of bulk bytes causes it there is unconfirmed. Another one is that a build makes the hypervisor steal more, or delays the userspace tunnel that carries these machines' packets.
+
+The rule for stolen time has a cost: on a testbed whose host lost 3 to 5%, links of 12 MB/s were not learned at all in one build, and the write p99 was 96 ms against 19. An operator can state the rate.
 
 ## Disks
 
