@@ -68,3 +68,12 @@ The control of `replace_rotation_starves_unread_write` then failed in `make chao
 | `old_disk_trusts_previous_release_store` | As strict. |
 | `old_disk_trusts_store_that_missed_rewrite` | The main case is unchanged. Its control is weaker, and differs from it in two ways. |
 | `cascaded_reads.sql` | **Weaker, with the product.** The case of a range moved to the open `update_with_subquery_reads_new_value`. |
+
+## With the rule that replaced row origins
+
+| Test | Change |
+|---|---|
+| `serial_order.sql` | Two plain reads now show a moved row under both keys, as in MySQL, and the error comes at `COMMIT`. One case overwrites instead of incrementing, since an increment of a moved row now commits. |
+| `TestMovedRows`, `TestRefilledKeys` | Every write was an increment; two thirds now store a value. They allow error 1213 wherever [the rule](lost-updates.md) does. They also exchange rows that have no unique index, and check the committed values. |
+| The scenarios of moved rows | All remain. Four safeguards were deleted with their code. |
+| `TestParallelCommit` | It failed once, at the time of the first garbage collection, whose sweep resolves the lock that a subtest leaves. Its cluster now has a retention of one hour. No assertion is changed. |
