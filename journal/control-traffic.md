@@ -161,6 +161,21 @@ In the last step, 82 stores counted as dead until their processes had started. A
 That workload generates no `AUTO_INCREMENT` values. A statement still waits for an election if it needs etcd: a gateway's first use of a table, a schema change, a named lock,
 an insert into a table that generates few values, and a counter that passes its [recovery margin](bugs/recovered-meta-reissues-deleted-id.md).
 
+## A thousand stores on separate machines
+
+One run of 588dbe2b on 173 virtual machines, with 8 cores for each meta node. 1,000 stores, 200 workers and 20 gateways started at once, and **all were alive after 12 s**.
+Then `workload init --rows 3000000000 --ranges 2000000 --key-shards 256`, in 70 shards, **did not finish in 170 s**. The leader changed about ten times, and 130 stores were taken for dead.
+The inventory had missed three things, which the counters of two meta nodes showed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A loader took every 70th partition, and each miss of its 24 writers fetched 1,024 routes. So each loader read the whole directory, several times. | 44 million routes in 3.3 GB | A writer takes up to 256 adjacent partitions, and a lookup for adjacent spans ends with them. |
+| Each retry of a heartbeat carried its page of 11 KB to another meta node. | One node received 139,582 heartbeats and answered 1,683. The two received 4.9 GB. | Only the first attempt has the page. The store queues it again. |
+| The leader handed over because it paused for about 90 ms. By reading, its successor had no recent copy of the directory, and asked for all reports. | The logs show the hand-overs, 2 to 3 s after a takeover. | A leader that has used more than a core in the last 5 s stays. Timestamps no longer wait for it. |
+
+Six loaders of 8,000 ranges on one host read 16,000, 16,000 and 57,000 routes, instead of 168,000 and 193,000. Wrong guess: that ending the lookup of a single span with that span would do. A loader ingests many spans at once, and it still read 208,000.
+**The load of 2 million ranges has not been repeated,** so the other two changes are unmeasured.
+
 ## `AUTO_INCREMENT` blocks
 
 A busy gateway's block lasts 5 to 10 s, and all its inserts into that table waited for the next one. By that arithmetic, an election of 0.5 s stalled them on 5 to 10% of the gateways.
