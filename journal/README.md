@@ -134,6 +134,9 @@ it was written; [docs/](../docs/) describes the current product.
 - [run-copies](run-copies.md): one unsynced copy of a run against two synced ones, and the roofline of an idle build.
 - [key-filters](key-filters.md): a Bloom filter for the inserts of random keys, and more runs in memory.
 - [fewer-passes](fewer-passes.md): narrowed sort batches, and six other attempts to halve a build's CPU time.
+- [fixed-costs](fixed-costs.md): the serial requests of planning and of `DROP INDEX`, and why pages may commit concurrently.
+- [striped-runs](striped-runs.md): a merge that reads from one group of stores, slow transfers, and one level for 100 billion rows.
+- [workers-beside-stores](workers-beside-stores.md): replica-local scans against ordinary workers on the stores' machines, and unequal machines.
 - [two-level-shuffle](two-level-shuffle.md): coarse runs and wide combines for more runs than one merge can read.
 - [large-partitions](large-partitions.md): resuming and splitting a partition, and the requests of the shuffle.
 - [early-takeover](early-takeover.md): replacing a dead or paused worker before its lease expires.
