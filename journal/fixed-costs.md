@@ -44,7 +44,8 @@ The two sample rounds take 0.2 to 0.3 s of the plan at 20 ms. **One host does no
 
 ## What is left
 
-- About 80 serial round trips remain before the scan, most of them to etcd for the three schema versions.
+- **Under traffic the scan starts after 2 to 5 s** on those 48 stores: 0.9 to 1.8 s for the plan, 0.2 to 1.4 for write_only, and 0.9 to 2.0 until the subtasks exist. The owner shared a machine with stores, and so had a low priority.
+  About 80 serial round trips remain, most of them to etcd. The last two steps wait for the slowest gateway's lease. The search for each shard's last row also waits for the locks of appends, although a lock's key would be a valid bound. The lookup of the routes could overlap all of that.
 - The directory draws each sample by one pass over the keyspace's ranges, which takes under 0.1 s at 400,000.
 - **A drop still grows with the table's ranges,** because the owner loads every route and probes every replica. At 2 million it should take 5 s or more (projected). The statement could return before the sweep, if the job then held the keyspace.
   The garbage collector's retirement does that already, but it starts an unpaced sweep of all tables on the meta leader, so it was not used.

@@ -53,7 +53,7 @@ A local worker also spent 410 ns per row against 230. A quarter of its profile w
 | Change | Reason and gain |
 |---|---|
 | A job uses at most about sqrt(rows / 640) / 3 slots, if that exceeds 1,024 | Slices grow with the square of the subtasks. 210 workers get 7 slots each and 25 million slices, against 22 million for 60 workers (planned). |
-| Near the end of a phase, a slow worker holds only the claims that it can finish in time | MODEL |
+| Near the end of a phase, a slow worker holds only the claims that it can finish in time | In a model of 210 workers, of which 11 have a quarter of the speed, a phase took 7.3, 7.1 and 7.0 s instead of 8.0, 7.3 and 7.5. Its cores need 5.1 s. `go test ./test/scale -run ScheduleModel -v -args -model-seed N` runs the real claims in virtual time. |
 | A machine whose worker scans 1.5 times as slowly as the median gets no stripes, and its worker few claims | Half of a store machine's bytes are optional. The stolen share during the scan predicted that during the ingest with a correlation of 0.65 to 0.87. Not measured by itself. |
 | A slow replica may take 16 times the quorum's time to receive a segment | After the former limit of once that time, it discarded the upload and fetched the whole file, and the seal waited for that: 4 s in one run. Not measured by itself. |
 | No forwarding if the workers outnumber the stores' hosts | It moves bytes to the links that are the bound. Projected: 9% fewer. |
