@@ -46,14 +46,15 @@ func makeStatementScenario(name string, kind pb.JobKind, writtenKeyspaceCount in
 	return jobScenario{name, []pb.JobKind{kind}, []string{"sql", "-e", statement}, writtenKeyspaceCount}
 }
 
+// The default seed runs the second and the third in the short form. Keep an import and a foreign key there.
 var jobScenarios = []jobScenario{
 	makeStatementScenario("unique_build", pb.JobKind_JOB_KIND_INDEX_BUILD, 1, "CREATE UNIQUE INDEX by_parent ON TABLE_NAME (parent_id)"),
-	makeStatementScenario("index_drop", pb.JobKind_JOB_KIND_INDEX_DROP, 0, "DROP INDEX by_value ON TABLE_NAME"),
-	makeStatementScenario("row_check", pb.JobKind_JOB_KIND_TABLE_CHANGE, 0, "ALTER TABLE TABLE_NAME ADD CHECK (parent_id > 0)"),
+	{"child_import", []pb.JobKind{pb.JobKind_JOB_KIND_IMPORT}, []string{"import", "--table", "TABLE_NAME", "FILE_URL"}, 3},
 	makeStatementScenario("foreign_key", pb.JobKind_JOB_KIND_TABLE_CHANGE, 1, "ALTER TABLE TABLE_NAME ADD FOREIGN KEY (parent_id) REFERENCES shop.parents (id)"),
+	makeStatementScenario("row_check", pb.JobKind_JOB_KIND_TABLE_CHANGE, 0, "ALTER TABLE TABLE_NAME ADD CHECK (parent_id > 0)"),
 	makeStatementScenario("rewrite", pb.JobKind_JOB_KIND_TABLE_CHANGE, 2, "ALTER TABLE TABLE_NAME MODIFY value BIGINT UNSIGNED"),
 	makeStatementScenario("new_primary_key", pb.JobKind_JOB_KIND_TABLE_CHANGE, 2, "ALTER TABLE TABLE_NAME DROP PRIMARY KEY, ADD PRIMARY KEY (parent_id)"),
-	{"child_import", []pb.JobKind{pb.JobKind_JOB_KIND_IMPORT}, []string{"import", "--table", "TABLE_NAME", "FILE_URL"}, 3},
+	makeStatementScenario("index_drop", pb.JobKind_JOB_KIND_INDEX_DROP, 0, "DROP INDEX by_value ON TABLE_NAME"),
 	{"verification", []pb.JobKind{pb.JobKind_JOB_KIND_INDEX_VERIFY}, []string{"index", "verify", "TABLE_NAME", "by_value"}, 0},
 	{"backup", []pb.JobKind{pb.JobKind_JOB_KIND_BACKUP}, []string{"backup", "create", "--to", "BACKUP_URL"}, 0},
 	{"binlog", []pb.JobKind{pb.JobKind_JOB_KIND_BINLOG}, []string{"binlog", "enable"}, 0},

@@ -122,6 +122,7 @@ type DeltaStatistics struct {
 	// bounds of their timestamps.
 	UncollectedCount           uint64 `protobuf:"varint,4,opt,name=uncollected_count,json=uncollectedCount,proto3" json:"uncollected_count,omitempty"`
 	OldestUncollectedTimestamp uint64 `protobuf:"varint,5,opt,name=oldest_uncollected_timestamp,json=oldestUncollectedTimestamp,proto3" json:"oldest_uncollected_timestamp,omitempty"`
+	// Unlike the counts, this is exact: no version of the range is newer. Reads of versions rely on that.
 	NewestUncollectedTimestamp uint64 `protobuf:"varint,6,opt,name=newest_uncollected_timestamp,json=newestUncollectedTimestamp,proto3" json:"newest_uncollected_timestamp,omitempty"`
 	// The safe point of the last completed collection.
 	CollectedSafePoint uint64 `protobuf:"varint,7,opt,name=collected_safe_point,json=collectedSafePoint,proto3" json:"collected_safe_point,omitempty"`
