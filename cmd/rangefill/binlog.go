@@ -30,6 +30,7 @@ func newBinlogEnableCommand() *cobra.Command {
 		Use:   "enable",
 		Short: "Start the binlog, or change its durations",
 		Long: `Start the binlog. The command returns once every gateway is a replication source, and the log has every later commit.
+If it waits, 'binlog status' says why.
 
 If the binlog is already enabled, the command changes --retention and --max-lag, and keeps what it is not given.
 If the binlog has failed, it starts a new one, whose consumers need a new dump.`,

@@ -3,12 +3,16 @@ package chaos
 import (
 	"context"
 	"maps"
+	"strings"
+	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/binlog/binlogtest"
 	"rangefill/internal/cluster/kvclient"
+	"rangefill/internal/cluster/node"
+	"rangefill/internal/operator/admin"
 	"rangefill/internal/platform/faults"
 )
 
@@ -47,4 +51,31 @@ func (cluster *testCluster) checkBinlogAcrossCrashes(tableName string) {
 		require.NoError(t, replica.ApplyUntil(cluster.makeStepContext(), position.NextNumber))
 		require.True(t, maps.Equal(rows, replica.Tables[tableName]), "the replica differs from the snapshot at %+v", position)
 	}
+}
+
+func TestBinlogContinuesAfterFullDisks(t *testing.T) {
+	requireFullRun(t)
+	t.Parallel()
+	cluster := startSmallCluster(t)
+	client := admin.NewClient(cluster.client.Meta, nil, "")
+	cluster.executeIdempotent("CREATE TABLE IF NOT EXISTS shop.counters (id BIGINT PRIMARY KEY, value BIGINT)")
+	cluster.executeIdempotent("INSERT IGNORE INTO shop.counters VALUES (1, 0)")
+	cluster.runCommand("binlog", "enable")
+	fillDisks := func() (heal func()) {
+		heal = addFaultToAll(cluster.getControllers(node.RoleStore), func(state *faults.State) {
+			state.Disk.IsSpaceLimited, state.Disk.AvailableBytes = true, 32<<20
+		})
+		cluster.waitUntil("the status names the remedy", func(ctx context.Context) error {
+			status, err := client.GetBinlogStatus(ctx)
+			if err != nil {
+				return err
+			}
+			return expectTrue(strings.Contains(status.Problem, "binlog disable"), "problem=%q", status.Problem)
+		})
+		return heal
+	}
+	fillDisks()()
+	cluster.checkBinlogAcrossCrashes("shop.counters")
+	defer fillDisks()()
+	cluster.runCommand("binlog", "disable")
 }

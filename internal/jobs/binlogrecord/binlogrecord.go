@@ -12,6 +12,7 @@ package binlogrecord
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"rangefill/internal/cluster/binlog"
@@ -122,8 +123,12 @@ func createLog(ctx context.Context, driver *owner.Driver, transactions *txn.Clie
 	}
 	// If this fails, the lease expires.
 	defer func() { _ = session.Close(ctx) }()
-	if settings.KeyspaceId, err = driver.Cluster.CreateKeyspace(ctx, session.GetLease(), nil, true); err != nil {
+	const reason = "creating the log's range, which needs live stores as a new table does"
+	if err := driver.RunWithWaitReason(ctx, reason, func() (err error) {
+		settings.KeyspaceId, err = driver.Cluster.CreateKeyspace(ctx, session.GetLease(), nil, true)
 		return err
+	}); err != nil {
+		return errors.Join(err, driver.SetWaitReason(ctx, reason))
 	}
 	records, schemaRevision, err := driver.Metadata.List(ctx, metakv.MakeKeyspaceKey(settings.KeyspaceId))
 	if err != nil || len(records) == 0 {
