@@ -16,7 +16,7 @@ One gateway sent a file with 1.03 million rows, 48 MB, to `mysqlbinlog --raw` in
 A row that cannot be encoded ends the log for everybody. The only such value was a JSON key above 65,535 bytes, which a column now rejects, as MySQL does.
 
 Every file's header has the same size, so that the recorder knows all positions. A set of previous GTIDs is 40 bytes shorter if it is empty. I first padded that event, guessing that readers
-ignore the rest. Replicas and libraries do, but `mysqlbinlog` refused to read a copy of such a file, which no test had tried. An ignorable event now fills the space.
+ignore the rest. Replicas and libraries do, but `mysqlbinlog` reported a malformed set in a copy of such a file, which no test had tried. An ignorable event now fills the space.
 
 ## The order of rows
 
