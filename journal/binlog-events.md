@@ -28,6 +28,9 @@ Versions have no order within a transaction, and a replica checks unique indexes
 | That, for every update of a unique value | A change of two users' addresses in one transaction deletes both from a search index for a moment. |
 | A topological order, with one split for each cycle | Chosen. It keeps the rows in memory, so above 16 MiB the second option takes over. |
 
+I assumed that a replica applies the rows of an event in order. An independent test showed that it does so only with a primary key: otherwise it scans the table, and stopped at `SET a = a + 1` on a unique column.
+An update that must follow another now starts an event.
+
 Rows events switch the replica's foreign key checks off, because the cascaded rows are in the log. `TestReplicaCanApplyAnyTransaction` applies the difference of two random tables to a model.
 
 ## Parallel application
@@ -65,7 +68,10 @@ A replica now follows the generated changes of `test/differential`: 229 random s
 |---|---|
 | A key on a whole `TEXT` column, or above 3,072 bytes | A non-unique index on a prefix. The cluster has already checked uniqueness. |
 | A view that reads a view whose definer the replica lacks | All views are `SQL SECURITY INVOKER`. |
-| A `CHECK` on an `AUTO_INCREMENT` column; a view that spells a table in another case | Still a stop, as for a dump. |
+| A `CHECK` on an `AUTO_INCREMENT` column, or two of one name; a view that spells a table in another case | Still a stop, as for a dump. |
+
+The independent test also found two silent differences. `ALTER VIEW V` of the view `v` gave a replica both, so a view now keeps its spelling.
+A JSON default was printed as text, which turned the decimal 1.50 into a double, so it is now printed as calls of `JSON_OBJECT` and `JSON_ARRAY`.
 
 ## The position of a dump
 

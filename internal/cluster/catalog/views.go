@@ -122,7 +122,8 @@ func (catalog *Catalog) requireNoView(ctx context.Context, database, name string
 func (catalog *Catalog) PrepareView(ctx context.Context, replaced View, definition *pb.View) (conditions []metakv.Condition, _ []metakv.Operation, _ error) {
 	view := definition.CloneVT()
 	if view.WriteToken = catalog.runtime.Uint64(); replaced.View != nil {
-		view.Database, conditions = replaced.Database, []metakv.Condition{replaced.requireCurrent()}
+		// A replica may tell names apart by their case, so the view keeps its spelling.
+		view.Database, view.Name, conditions = replaced.Database, replaced.Name, []metakv.Condition{replaced.requireCurrent()}
 	} else {
 		named := &pb.Table{Database: view.Database, Name: view.Name}
 		naming, err := catalog.prepareName(ctx, named)

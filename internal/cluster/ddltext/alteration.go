@@ -5,11 +5,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/dolthub/go-mysql-server/sql"
-
 	"rangefill/internal/encoding/rowcodec"
 	"rangefill/internal/rpc/pb"
-	"rangefill/internal/sqlengine/scalar"
 	"rangefill/internal/sqlengine/sqlparse"
 )
 
@@ -99,27 +96,7 @@ func (change *alteration) formatNewColumn(columnIndex int) string {
 	change.lastClauses = append(change.lastClauses, "MODIFY COLUMN "+definition)
 	bare := column.CloneVT()
 	bare.DefaultExpression, bare.OnUpdateExpression = "", ""
-	return printer.FormatColumn(columnIndex, bare) + " DEFAULT " + formatLiteral(printer.ctx, printer.codec.Columns[columnIndex], column.MissingValue)
-}
-
-// formatLiteral returns a default that has the value of field.
-func formatLiteral(ctx *sql.Context, column *rowcodec.Column, field []byte) string {
-	value, _ := column.DecodeField(field) // The statement has encoded the field.
-	if value == nil {
-		return "NULL"
-	}
-	switch column.Descriptor.Kind {
-	case pb.ColumnKind_COLUMN_KIND_BINARY:
-		return fmt.Sprintf("(x'%x')", field)
-	case pb.ColumnKind_COLUMN_KIND_TEXT:
-		return "(" + sqlparse.QuoteString(string(field)) + ")"
-	case pb.ColumnKind_COLUMN_KIND_JSON:
-		text, _ := scalar.FormatResult(ctx, column.Type, nil, value)
-		return "(CAST(" + sqlparse.QuoteString(text.ToString()) + " AS JSON))"
-	case pb.ColumnKind_COLUMN_KIND_UNSIGNED, pb.ColumnKind_COLUMN_KIND_ENUM, pb.ColumnKind_COLUMN_KIND_FLOAT:
-		return fmt.Sprintf("(%v)", value)
-	}
-	return sqlparse.QuoteString(column.FormatField(field))
+	return printer.FormatColumn(columnIndex, bare) + " DEFAULT " + formatLiteral(printer.codec.Columns[columnIndex], column.MissingValue)
 }
 
 // keepsParts reports whether parts, which are those of the new definition, index the same values as oldParts.

@@ -34,7 +34,7 @@ func (row RowChange) getRowsType() Type {
 type uniqueUpdates struct {
 	// isSplit and isSorted are bitmaps, indexed by the position of a change in its sequence.
 	isSplit, isSorted big.Int
-	sorted            []RowChange
+	sorted            []uniqueUpdate
 }
 
 func (encoder *Encoder) addOrderedRows(changes iter.Seq[RowChange]) (err error) {
@@ -69,13 +69,13 @@ func (encoder *Encoder) addRowsOfType(rowsType Type, changes iter.Seq[RowChange]
 			isSelected = rowsType != typeUpdateRows
 		}
 		if position++; isSelected {
-			if err = encoder.addRow(rowsType, row); err != nil {
+			if err = encoder.addRow(rowsType, row, false); err != nil {
 				break
 			}
 		}
 	}
 	for index := 0; rowsType == typeUpdateRows && index < len(updates.sorted) && err == nil; index++ {
-		err = encoder.addRow(rowsType, updates.sorted[index])
+		err = encoder.addRow(rowsType, updates.sorted[index].RowChange, updates.sorted[index].hasPredecessor)
 	}
 	return err
 }
@@ -85,8 +85,10 @@ type uniqueUpdate struct {
 	RowChange
 	position int
 	// successors are the indexes of the updates that take a value that this one releases.
-	successors       []int
+	successors []int
+	// predecessorCount decreases during the sort.
 	predecessorCount int
+	hasPredecessor   bool
 }
 
 func (updates *uniqueUpdates) collectUpdates(changes iter.Seq[RowChange]) error {
@@ -126,6 +128,7 @@ func (updates *uniqueUpdates) collectUpdates(changes iter.Seq[RowChange]) error 
 			if releaser, isReleased := releasers[value]; isReleased && value != "" {
 				nodes[releaser].successors = append(nodes[releaser].successors, taker)
 				nodes[taker].predecessorCount++
+				nodes[taker].hasPredecessor = true
 			}
 		}
 	}
@@ -181,7 +184,7 @@ func (updates *uniqueUpdates) sortTopologically(nodes []uniqueUpdate) {
 			node := nodes[ready[0]]
 			updates.isSplit.SetBit(&updates.isSplit, node.position, 0)
 			updates.isSorted.SetBit(&updates.isSorted, node.position, 1)
-			updates.sorted = append(updates.sorted, node.RowChange)
+			updates.sorted = append(updates.sorted, node)
 			releaseValues(node)
 		}
 	}

@@ -71,8 +71,9 @@ func (encoder *Encoder) WriteTransaction(output io.Writer, header Header, change
 }
 
 // addRow continues the open rows event, or starts another. Consecutive rows of one table form one statement.
-func (encoder *Encoder) addRow(rowsType Type, row RowChange) (err error) {
-	if row.Table != encoder.table || rowsType != encoder.rowsType || len(encoder.buffer)-encoder.eventStart+len(row.Before)+len(row.After) > maxRowsEventBytes {
+// A row that isOrdered after earlier ones starts an event: without a primary key, a replica applies the rows of one in the order of its scan.
+func (encoder *Encoder) addRow(rowsType Type, row RowChange, isOrdered bool) (err error) {
+	if isOrdered || row.Table != encoder.table || rowsType != encoder.rowsType || len(encoder.buffer)-encoder.eventStart+len(row.Before)+len(row.After) > maxRowsEventBytes {
 		err = encoder.startRows(rowsType, row.Table)
 	}
 	if rowsType != typeWriteRows && err == nil {

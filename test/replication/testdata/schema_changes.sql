@@ -23,6 +23,10 @@ DELETE FROM parent WHERE id = 2
 REPLACE INTO sharded VALUES (4, 10), (2, 30)
 UPDATE unkeyed SET amount = 5 WHERE amount = 1 LIMIT 1
 DELETE FROM unkeyed WHERE amount = 3
+CREATE TABLE scanned (number INT, UNIQUE KEY (number))
+INSERT INTO scanned VALUES (1), (2), (3), (4)
+UPDATE scanned SET number = number + 1 ORDER BY number DESC
+UPDATE scanned SET number = number - 1 ORDER BY number
 
 -- The rows keep the values that they got here, although the replica runs later and in UTC.
 SET time_zone = '+05:30'
@@ -30,6 +34,8 @@ ALTER TABLE parent ADD created DATETIME(6) NOT NULL DEFAULT CURRENT_TIMESTAMP(6)
 SET time_zone = '+00:00'
 ALTER TABLE parent ADD tags JSON DEFAULT (JSON_ARRAY(1, 'é')), ADD label TEXT DEFAULT (CONCAT('a', 'b')), ADD today DATE DEFAULT (CURRENT_DATE), ADD raw BLOB DEFAULT (x'00ff'), ADD ratio FLOAT DEFAULT (1 / 3), ADD required INT NOT NULL
 ALTER TABLE parent ADD doubled INT AS (id * 2) VIRTUAL, ADD copied INT DEFAULT (rank_number + 1), ADD tripled INT AS (id * 3) STORED
+ALTER TABLE scanned ADD typed JSON DEFAULT (JSON_OBJECT('a', 1.50, 'b', JSON_ARRAY(1e0, -2, TRUE, NULL, 'x', CAST(7 AS UNSIGNED), DATE '2020-01-02', CAST('-1:02:03.5' AS TIME(1)), NOW(6)))), ADD plain JSON DEFAULT (CAST(2.50 AS JSON))
+CREATE VIEW element_types AS SELECT JSON_TYPE(typed->'$.b[5]') AS number, JSON_TYPE(typed->'$.b[6]') AS day, JSON_TYPE(typed->'$.b[7]') AS duration FROM scanned
 INSERT INTO parent (id, code, required) VALUES (8, 'h', 1)
 SET sql_mode = 'ANSI_QUOTES,PIPES_AS_CONCAT'
 ALTER TABLE "unkeyed" ADD "day" DATE NOT NULL DEFAULT '0000-00-00', ADD path VARCHAR(9) DEFAULT 'a\\b', ADD joined TEXT AS (note || '!')
@@ -61,7 +67,7 @@ CREATE SQL SECURITY INVOKER VIEW joined AS SELECT c.*, total + 1, 'é' FROM chil
 CREATE TABLE Cased (id INT, FOREIGN KEY (ID) REFERENCES CHANGED.CHILD (ID))
 INSERT INTO CASED VALUES (NULL)
 CREATE VIEW brief AS SELECT 1
-ALTER VIEW brief AS SELECT 2 AS two
+ALTER VIEW BRIEF AS SELECT 2 AS two
 CREATE VIEW dropped AS SELECT 1
 DROP VIEW dropped
 CREATE TABLE copied SELECT * FROM sharded
