@@ -10,7 +10,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [column-blocks](column-blocks.md): one bit-packed format for base, scans and runs.
 - [design-comparisons](design-comparisons.md): out-of-line values, follower scans, forwarding, packing and base, each against its alternative.
 - [lock-layout](lock-layout.md): where locks are stored among the versions.
-- [wide-rows](wide-rows.md): a copy of the narrow columns against column groups, and groups in delta.
+- [wide-rows](wide-rows.md): a copy of the narrow columns against column groups, groups in delta, and a region for each long column.
 - [large-stores](large-stores.md): wide tables on stores of 400 GB and on capped disks.
 - [row-patches](row-patches.md): patches, patch files, collection without base reads, and freeing space.
 - [empty-spans](empty-spans.md): skipping dead entries by a cache of empty spans, against collecting them earlier.
@@ -158,6 +158,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [source-structure](source-structure.md): the split of the planner and of offline repair, and why the readers of old formats remain.
 - [baseline](baseline.md): the first complete version, against which later ones are measured.
 - [figures-of-3bddb47](figures-of-3bddb47.md): that release against PostgreSQL, and its roofline, wide rows, overload and outages.
+- [production-table](production-table.md): the scenario of a table in service, its results, and a purge that held every build.
 - [benchmark-method](benchmark-method.md): open-loop traffic, faults in short builds, and PostgreSQL.
 - [local-clusters](local-clusters.md): ports, process identity and sizing on one host.
 - [scale](scale.md): what failed at 400,000 ranges and 300 stores.

@@ -121,3 +121,32 @@ Claims without a checkpoint now count at the rate of the others, and a scan belo
 On the idle Xeon, whose ingest the CPU bounds, that factor is too high: the first sample of 12 builds is off by +2 to +57%, and samples during the ingest by -9 to +14%.
 The three `live` builds above were off by up to +42, +62 and +177%, as their rates changed with the host's load.
 **The target of 20% is still missed**, above all during the scan, which cannot observe the disks' write rate.
+
+## JSON paths and text
+
+CPU seconds of all nodes for 3 million rows, three builds each, on 5 cores of a shared host. The second column also has other changes, which made the integer build dearer.
+
+| Index | d859ed1e | With the first two changes below |
+|---|---|---|
+| An integer | 1.0 to 1.3 | 1.4 to 1.6 |
+| ASCII text | 1.9 to 2.1 | 2.6 to 2.8 |
+| Accented text | 6.1 to 6.3 | 5.5 to 5.8 |
+| Chinese text | 6.5 to 6.9 | 4.8 to 5.4 |
+| `CAST(document->>'$.customer' AS UNSIGNED)` | 18 to 21 | **2.2 to 2.5** |
+| A virtual column of `document->>'$.tag'` | 17 to 19 | **2.1 to 2.2** |
+
+- **Kernels for JSON paths** skip through the stored text, which has no white space, and copy one element. Others convert it for a `CAST`, `JSON_VALUE` or a virtual column, and decline any value that would change or warn.
+  A lazy document for the interpreter would have helped queries too, but leaves its 500 ns per row.
+- **A table of each character's symbols** replaces two binary searches. **The guess that those searches were the cost was half wrong:** encoding is now a fifth of the worker's profile, and the rest follows the bytes.
+  An entry holds non-ASCII text twice, as weights and as the original, so it is 2 to 3 times as long. The ratio to ASCII fell from 3.2 to 2.0, and **1.3 is out of reach** without an encoding of originals as differences.
+- **Case bits.** ASCII text of mixed case was stored twice too. `KEY_ENCODING_V3` stores one bit per character: 335 to 195 bytes per entry for 160 characters.
+
+Two aims are still missed. One run each of `--scenario live --rows 50000000` on a 32-core AMD EPYC with one disk, at 787670f4:
+
+| Index | Seconds | Bytes written per row | Write p99, ms (baseline) |
+|---|---|---|---|
+| Integers | 2.5 | 29 | 14.9 (10.5) |
+| `--keys uuid` | **24.8** | 147 | **372** (11.2) |
+| Eight indexes of integers, in one scan | 20.5 | 213 | **43.8** (25.8) |
+
+On that machine, two runs of the JSON index took 2.5 and 2.7 s against 0.7 for the integer, and ASCII text 2.7 and 2.8 s against 1.2 to 1.3 for accented text. CPU does not explain either, 5 cores did not reproduce it, and the cause is unknown.

@@ -56,3 +56,26 @@ ten indexes, it was 1.30, and the worst query was again the `MAX`, at 1.99.
 
 The rule omits joins, subqueries and filters that cannot run on several threads, whose fallback costs more than the scan. One early match restores the
 larger budget, so a filter that matches once and then rarely can still have the former slowdown. Extrapolating the observed rate of matches is untried.
+
+## Covering indexes and expressions
+
+A covering index in the requested order removed the table's scan from the alternatives. But a reverse or merged read goes row by row, and a filter on its second column may accept nearly nothing.
+With 1.5 million rows, on 5 cores of a shared host, in ms; the table's scan takes 20 to 60:
+
+| `WHERE rare = 1` | d859ed1e | The table stays an alternative | Also the two changes below |
+|---|---|---|---|
+| `ORDER BY a DESC` | 1,100 to 1,600 | 28 | 23 |
+| `MAX(a)`, without a match | 1,100 to 1,600 | 185 | 75 |
+| `ORDER BY a DESC LIMIT 25` | | 144 | 37 |
+| `ORDER BY a` | | 147 | 36 |
+
+The ordered read's budget assumed that the fallback sorts every row. It now shrinks once at most a 64th of the rows have matched. And entries of only 8-byte parts are decoded by column, which was most of an ascending scan.
+
+A key now also serves the definition of its generated column, and the operand of its `CAST` to a string. MySQL substitutes by type alone. Here the conversion must keep every comparison, or the bound is widened:
+
+| Conversion | Rule |
+|---|---|
+| Integer to integer, `DATE` to `DATE`, text under `PAD SPACE` | Exact, since a value that does not fit fails its write. `LIKE` sees dropped spaces, and is not served. |
+| Text under `NO PAD`, which may drop trailing spaces | Inclusive bounds, and only those that end above a space and have nothing below one. No order. |
+| `CAST(x AS CHAR(n))`, which `INSERT IGNORE` and earlier releases have truncated | Inclusive bounds, truncated to n characters, in a collation with one weight per character. No order. |
+| Decimals, floats and times, which round | Not served |

@@ -83,3 +83,32 @@ pays 20 bytes for that group's key. An index on both a number and a text column 
 
 **Another wrong guess.** Storing a date as days instead of microseconds should have saved 15 bytes per row. It saved 3, because
 Pebble's compression already shared the repeated dates, so it was not kept.
+
+## Every column
+
+The decision above left one region for all long fields, so an index on `goods_description`, of 160 bytes, read 3,600 per row and took 27 times as long as one on integers.
+The aim was at most twice a column's bytes, with a whole row at most a tenth slower. Without copies those conflict: k regions cost k reads per row, and a scan a k-th of the row.
+
+| Option, for `freight` | Reads per row | Copied share | Verdict |
+|---|---|---|---|
+| Copy everything | 1 | 100% | Not built: twice the disk for the commonest wide table |
+| Columns within blocks of 128 KB | 1 of 128 KB | 0 | Not built: 0.85 ms of a 150 MB/s disk per row, and a scan needs a request per 38 rows |
+| Copy all but the three widest | 3 | 30% | Not built: the widest is only just half of its region |
+| **Regions for the widest, until the copies are a quarter** | 4, concurrent | 21% | Chosen |
+
+The widest field stays in the head if it is half of it, so a table with one document per row still takes one read. A group with one field is contiguous, and the column table reads it in place, with its own keys.
+A scan thus never needs the heads, and can combine such a field with copied ones. The row table's format is unchanged; only the trailer's list of the groups' fields needs version 8.
+
+Measured on a 32-core AMD EPYC virtual machine, three alternating runs with 400,000 rows and 1,000 uniform reads/s. The scans are two builds each on 1 million cold rows and disks of 150 MB/s, and include the scrub's reads.
+
+| | d859ed1e | 787670f4 |
+|---|---|---|
+| Stored bytes per row | 3,535 | 3,860 |
+| Whole row, cached: p50; p99, ms | 1.43, 0.90, 1.36; 3.3, 2.0, 3.7 | 1.03, 1.03, 1.21; 2.6, 2.5, 2.9 |
+| Whole row, cold | 1.85, 1.55, 1.98; 3.7, 3.5, 4.4 | 1.83, 1.53, 1.96; 3.8, 3.1, 4.1 |
+| Disk bytes per row, `goods_description(40)` | 3,600, on another host | 134, 175 |
+| The same, `shipper_address`, of 95 bytes | 940 | 202, 108 |
+| Time of the former against integers | 27 | 1.9 |
+
+**The costs.** A cold row takes 4 requests instead of 2, which matters on a disk that is limited by requests; this one was not. Rows of many short columns are copied entirely, which doubles them if they do not compress.
+A cap on the copies would instead miss the aim for exactly those tables. The long fields of delta and of patch files still share one group, and add up to a tenth of a row to a scan.
