@@ -58,4 +58,5 @@ A shared host with a load average of 60 to 110, five cores, one run. 10 million 
 - The first read on each leader still walks all dead entries: 1.2 s in that run.
 - Scans on column blocks do not use the cache. They start only after 1,280 rows.
 - Pebble's deletions *between* live rows of base form no empty span. After 200,000 appended entries were compacted, `MAX` took 11 ms instead of 0.5, because the iterator searched all of them for
-  a record. A scan therefore reads its span in parts that end at a block of base, beyond the rows that it expects to need.
+  a record. A scan therefore reads its span in parts that end at a block of base, beyond the rows that it expects to need: 0.7 ms.
+- For about a second after a deletion of 20,000 rows in one transaction, reads took 11 ms instead of 1. Guess: its locks are still being resolved, and are pending keys until then.
