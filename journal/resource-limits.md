@@ -121,5 +121,43 @@ Scans, runs and fetches then avoid that store for 5 s.
 | | Requests of 1 MiB, and runs copied to the page cache outside the disk's slot | 4.1, 3.8, 3.7 | 15.6, 11.4, 11.9 | 1 |
 | | Two requests in flight | 3.0, 3.2, 3.3 | 13.9, 15.1, 15.1 | 0 |
 | | No limit at the disk | 2.9, 2.8, 2.9 | 60, 84, 93 | 0 |
+| Third | **The final limits, 2127b987** | 3.6, 3.8, 3.9 | 10.3, 10.9, 11.3 | 3 |
+| | A quarter of the threads | 4.1, 3.8, 4.2 | 11.7, 11.2, 11.3 | 3 |
 
 The one disk that six stores share bounds this build. 2.7 s is not reachable within the guard while it writes 29 bytes per row.
+
+## Capped disks and links
+
+2127b987 on the third machine, with the four cases at once on 8 cores each. The cores waited 28 s for the host's in those 200 s. Disks are capped by cgroups, and the link by `tc`.
+The first three cases have 2,000 statements/s.
+
+| Case | Seconds | Write p99, ms (baseline) | Ratio; on d859ed1e |
+|---|---|---|---|
+| Three disks of 150 MB/s, 60 million rows | 11.3, 6.2, 7.2 | 15.9 (6.9), 10.7 (6.1), 10.1 (6.8) | 1.7; 10 |
+| One of six disks at 15 MB/s, 60 million rows | 29.9, 26.0 | 485 (5.7), 163 (4.6) | **35**; 158 |
+| One of six links at 100 Mbit/s, 30 million rows | 9.9, 11.3 | 60 (5.1), 29 (6.0) | **4.9**; 24 |
+| A scan of cold wide rows with one of three disks at 15 MB/s | 1.9, 1.1, against 1.4, 1.5 | | 1.0 times as long; 5 |
+
+**The slow disk and the slow link still miss 4 times the baseline.** Before the rules against false limits, the slow disk had a p99 of 72 and 42 ms on the busy host.
+The suspect is the rule for futile limits: four stalls of a real throttle, for example after unpaced flushes, also remove the limit for 30 s. That is not confirmed.
+On the busy host, the slow link had 20 and 13 ms, at ratios of 2.5 and 1.9, with three windows and before the rule for stolen time.
+
+The testbed's defaults are links of 75 MB/s, disks of 150 MB/s and a round trip of 2 ms. Both versions ran at once, on 16 cores each of that machine, with 30 million rows, once per case.
+Churn is 20 range changes per second. Every index was verified, and no statement failed.
+
+| Statements/s | d859ed1e: seconds | Write p99, ms (baseline) | 2127b987: seconds | Write p99, ms (baseline) |
+|---|---|---|---|---|
+| None | 4.6 | | 4.6 | |
+| 700 | 18.4 | 46 (12) | 5.8 | 39 (10) |
+| 7,000 | 15.3 | 69 (23) | 6.3 | 33 (19) |
+| 70% of the capacity: 15,000 and 13,700 | 23.8 | 152 (151), held | 9.4 | 194 (138), held |
+| 700, churn | 26.0 | 93 (111), held | 7.1 | 55 (28) |
+| 7,000, churn | 19.1 | 110 (66) | 9.5 | 77 (62), held |
+| 70%, churn | Not reached | | 19.8 | 938 (310) |
+| 700, links that stall for a tenth of the time | Not reached | | 7.2 | 122 (61) |
+
+Builds take 0.3 to 0.5 times as long as before, but the guard holds in only two of seven cases. On the busy host's six cores, the last churn case overloaded both versions: the p99 exceeded 11 s with and without the build,
+and 62,387 statements failed in the new version at 4,620 per second, against none in the old one at 4,039.
+
+Single runs of other work on the busy host, with 15 million rows and 500 statements/s, missed the guard too: a backup had a write p99 of 27 ms (12), the drain of a store 26 (12), and three rewrites 673 (50), 63 (12) and 42 (64).
+A returning zone, and reads during a scan of cold wide rows, were not measured.
