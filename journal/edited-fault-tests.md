@@ -77,3 +77,26 @@ The control of `replace_rotation_starves_unread_write` then failed in `make chao
 | `TestMovedRows`, `TestRefilledKeys` | Every write was an increment; two thirds now store a value. They allow error 1213 wherever [the rule](lost-updates.md) does. They also exchange rows that have no unique index, and check the committed values. |
 | The scenarios of moved rows | All remain. Four safeguards were deleted with their code. |
 | `TestParallelCommit` | It failed once, at the time of the first garbage collection, whose sweep resolves the lock that a subtest leaves. Its cluster now has a retention of one hour. No assertion is changed. |
+
+## Since d859ed1e
+
+An independent model read every changed or deleted line of `test/chaos`, `simulation`, `differential`, `upgrade` and `knownbugs`, and the changed expectations of three SQL files. `test/history` and `test/failover` are unchanged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `delete_limit_passes_cascaded_row` | It moved to the fixed scripts, and expects this server's rows instead of MySQL's. The product is unchanged. | **Weaker, restored** as the open `delete_limit_differs_from_sorted_plan`. |
+| `downgrade_hides_truncated_log`, `upgrade_restarts_recovered_cluster` | Deleted with the rolling upgrade from 23a1ea9f. | **Weaker, restored** against d859ed1e. Downgrades and rolling upgrades of recovered clusters still exist. |
+| `unfinalized_upgrade_converts_as_released` | The same. | **Weaker, restored** with a full stop, which also leaves a cluster unfinalized. It now requires the right value at once. |
+| `old_import_command_hangs_after_finalize`, `old_meta_hides_term_of_previous_release` | The same. | Went with 23a1ea9f's nodes. Both passed once with d859ed1e in its place. |
+| `forwarded_write_stores_zero_date`, `new_expression_passes_version_gate`, `new_view_passes_version_gate`, `view_gate_misjudges_two_forms`, `old_disk_trusts_previous_release_store`, `range_recover_trusts_previous_release_store`, `createGatedObjects`, the mixed cases of `upgrade_mixes_column_conversions` and `upgrade_keeps_as_of_early` | The same. | Went with the mechanism. Their gates and `checkSurvivorVersions` remain as code that no cluster reaches. |
+| Five scripts that upgrade from an older release | A full stop replaces the rolling upgrade. | As strict. |
+| Removal of `oracle_confirmation` | Deleted. `TestDeposedMetaLeaderCausesNoStaleRead` still runs. | Went with the mechanism. Five removals in the simulation replace it, but none runs on real processes. The leader's grants before the finalization have no removal. |
+| `TestMovedRows`, `TestRefilledKeys`, `serial_order.sql`, four removals of row origins | An increment of a moved row may commit, a read may show it twice, and more histories may get 1213. | **Weaker, [with the product](lost-updates.md).** They still require every overwrite to fail, and now also check the committed values. |
+| `TestSafeguardsPreventOrphansWithoutPrefixMarkers`, `ReportsLatency` | Deleted. | Went with the gate and the controller. |
+| `stock_update_with_subquery_is_rejected`, `grouped_list_replay_is_quadratic`, `stored_json_valid_rejects_long_number`, `cascaded_reads.sql`, `typed_json_values.sql` | MySQL's result became error 1235. | **Weaker, [with the product](plan-dependent-answers.md).** The scripts also require unchanged rows. |
+| `TestWritesBesideOwnCascades` | More lists. A rejection beside a second subquery needs no proof, and the purge above is omitted. | Stricter for answers, and **weaker for needless rejections.** |
+| `large_delete_ignores_cascade`, `delete_of_group_maximum_misses_added_match` | They count the rows after error 1235. | Stricter. |
+| `TestForcedRenameFailsOlderReadersWithoutRequest` | It waits for `IncompleteMarkDelay` instead of the watch. | As strict for the new rule. |
+| `isolated_gateway_reads_incomplete_table` | Unchanged, but it passed without the 11 s wait of `accept-old-disk`. | **Made stricter.** It cuts the gateway just before the command, with a lease of 3 s, and reads 0 of 1,500 rows without that wait. |
+| `TestEveryJobEndsWithinRedoBound`, `TestTableChanges`, `TestOperationPairs`, `TestChangeMatrix` | A binlog or a replica is added. | Stricter. The first draws other pairs for a seed. |
+| `TestJobsResumeAcrossVersions`, `TestDocsNameEveryReproduction` | d859ed1e's fields and verification jobs; the changelog may name an open bug. | As strict; slightly weaker. |

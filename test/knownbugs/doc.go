@@ -9,7 +9,7 @@
 //   - slow: the flag -full, as do all scripts in open.
 //   - timing: a race, so a run can miss the bug.
 //   - root: the user root.
-//   - 3983302 or 23a1ea9f: that release, as RANGEFILL_PREVIOUS_BINARY or RANGEFILL_RELEASED_BINARY.
+//   - 3983302, 23a1ea9f or d859ed1e: that release, as RANGEFILL_PREVIOUS_BINARY, RANGEFILL_RELEASED_BINARY or RANGEFILL_VERSION_7_BINARY.
 //   - A word that begins with RANGEFILL_: that environment variable.
 //   - Any other word: that program.
 package knownbugs

@@ -27,7 +27,7 @@ const (
 var requirementsPattern = regexp.MustCompile(`(?m)^# requires:(.*)$`)
 
 // releaseVariables names the environment variable that holds the binary of a release.
-var releaseVariables = map[string]string{"3983302": "RANGEFILL_PREVIOUS_BINARY", "23a1ea9f": "RANGEFILL_RELEASED_BINARY"}
+var releaseVariables = map[string]string{"3983302": "RANGEFILL_PREVIOUS_BINARY", "23a1ea9f": "RANGEFILL_RELEASED_BINARY", "d859ed1e": "RANGEFILL_VERSION_7_BINARY"}
 
 // getNamespaceCommand returns a command prefix, or nil if the user cannot create namespaces. With it, a script
 // has its own ports, so a restarted node finds its port free, and the script's end stops its nodes.

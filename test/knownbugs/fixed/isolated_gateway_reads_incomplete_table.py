@@ -19,7 +19,7 @@ ROW_COUNT = 1500
 
 def reproduce_bug(cluster, is_control):
     subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
-    root = cluster.start_with_database("--gateways", "2")
+    root = cluster.start_with_database("--gateways", "2", "--lease-ttl", "3s")
     restart_in_group(cluster, "gateway-2")
     root.run_sql("CREATE TABLE t (id INT PRIMARY KEY)")
     insert_rows(root, "t", ROW_COUNT, str)
@@ -35,8 +35,6 @@ def reproduce_bug(cluster, is_control):
     reader = cluster.open_connection(gateway_index=1, timeout_seconds=20)
     reader.run_sql("BEGIN", "SELECT COUNT(*) FROM t")
     time.sleep(2)
-    if not is_control:
-        cut_group_from_meta(cluster)
     cluster.kill_nodes(*STORE_NAMES)
     for name in STORE_NAMES:
         shutil.rmtree(cluster.get_data_directory(name))
@@ -44,6 +42,9 @@ def reproduce_bug(cluster, is_control):
     start_thread(cluster.try_restart_nodes, *STORE_NAMES)
     require_condition(lambda: "accept-old-disk" in cluster.try_command("cluster", "status").stdout, "`cluster status` to name accept-old-disk")
     time.sleep(3)
+    # The gateway still trusts its last read of the marks, so the command must outlast that.
+    if not is_control:
+        cut_group_from_meta(cluster)
     cluster.run_command("cluster", "accept-old-disk", *STORE_NAMES)
     result = reader.try_statement("SELECT COUNT(*) FROM t")
     yield f"an error, or row_count={ROW_COUNT}", f"{result}; tables: {cluster.try_sql('SHOW TABLES FROM d')}", result.error_code is None and str(result) != str(ROW_COUNT)
