@@ -48,6 +48,12 @@ func ListStatements(change *pb.SchemaChange) ([]Statement, error) {
 	for _, view := range change.DroppedViews {
 		statements.addText(view.Database, "DROP VIEW IF EXISTS "+sqlparse.QuoteIdentifier(view.Name))
 	}
+	// Under a filter, a rename is a drop or a creation, and another table may take the dropped one's name.
+	for _, difference := range change.Tables {
+		if difference.After == nil {
+			statements.addDrop(difference.Before)
+		}
+	}
 	statements.addRenames(change.Tables)
 	for _, difference := range change.Tables {
 		if err := statements.addTable(difference); err != nil {
@@ -83,14 +89,19 @@ func (statements *statementList) addRenames(differences []*pb.TableDifference) {
 	}
 }
 
+func (statements *statementList) addDrop(table *pb.Table) {
+	statements.addText(table.Database, "DROP TABLE IF EXISTS "+sqlparse.QuoteIdentifier(table.Name))
+}
+
+// addTable ignores a dropped table.
 func (statements *statementList) addTable(difference *pb.TableDifference) error {
-	before := difference.Before
-	isRecreated := before != nil && difference.HasBulkRows && len(difference.Origins) > 0
-	if difference.After == nil || isRecreated {
-		statements.addText(before.Database, "DROP TABLE IF EXISTS "+sqlparse.QuoteIdentifier(before.Name))
-	}
 	if difference.After == nil {
 		return nil
+	}
+	before := difference.Before
+	isRecreated := before != nil && difference.HasBulkRows && len(difference.Origins) > 0
+	if isRecreated {
+		statements.addDrop(before)
 	}
 	codec, err := makeReplicaDefinition(difference.After)
 	if err != nil {

@@ -259,6 +259,10 @@ func checkFilter(cluster testCluster, replica *binlogtest.Replica) {
 	require.NotContains(t, fmt.Sprint(replica.Statements), "omitted")
 	cluster.execute("RENAME TABLE d.kept_1 TO d.old, d.omitted TO d.kept_3; UPDATE d.old SET counter = 1; UPDATE d.kept_3 SET counter = 2")
 	cluster.requireTables(replica, "kept_2", "kept_3")
+	// The older table takes the name of one that leaves the filter, which a replica must drop first.
+	cluster.execute("RENAME TABLE d.kept_2 TO d.replaced, d.old TO d.kept_2")
+	cluster.requireTables(replica, "kept_2", "kept_3")
+	require.Regexp(t, "(?s)DROP TABLE IF EXISTS `kept_2`.*CREATE TABLE `kept_2`", fmt.Sprint(replica.Statements))
 	_, err := cluster.Enable(cluster.ctx, binlogrecord.Options{TablePatterns: []string{"d.*"}})
 	require.ErrorContains(t, err, "disable it first")
 
