@@ -91,6 +91,9 @@ A credit and unacknowledged bytes expire after 100 ms, so a dead or paused peer 
 Two gateways lost over half of their cores from the second build on, so those latencies say nothing. But one window at half the throughput left the round trip as long as six did.
 So the guess that a queue of bulk bytes causes it there is unconfirmed. Another one is that a build makes the hypervisor steal more, or delays the userspace tunnel that carries these machines' packets.
 
+On 300 stores, 116 transfers per machine waited for a credit in the ingest, at only 80 MB/s. That is about the number of a worker's fetches, each of which held a whole window during its round trip.
+Four fetches now share one. The effect of that is not measured.
+
 The rule for stolen time has a cost: on a testbed whose host lost 3 to 5%, links of 12 MB/s were not learned at all in one build, and the write p99 was 96 ms against 19. An operator can state the rate.
 
 ## Disks
@@ -139,7 +142,8 @@ The first three cases have 2,000 statements/s.
 | A scan of cold wide rows with one of three disks at 15 MB/s | 1.9, 1.1, against 1.4, 1.5 | | 1.0 times as long; 5 |
 
 **The slow disk and the slow link still miss 4 times the baseline.** Before the rules against false limits, the slow disk had a p99 of 72 and 42 ms on the busy host.
-The suspect is the rule for futile limits: four stalls of a real throttle, for example after unpaced flushes, also remove the limit for 30 s. That is not confirmed.
+The suspect is the rule for futile limits: four stalls of a real throttle, for example after unpaced flushes, also remove the limit for 30 s. On the testbed, that rule did remove the limit of one real cap of 50 MB/s, in a build of 27.6 s whose bytes needed 5.4.
+Two later builds there with one disk at 15 MB/s kept their limits, and took 13.3 and 17.1 s for bytes that needed 9.9 and 16.6, at a write p99 of 26 (15) and 19 (16).
 On the busy host, the slow link had 20 and 13 ms, at ratios of 2.5 and 1.9, with three windows and before the rule for stolen time.
 
 The testbed's defaults are links of 75 MB/s, disks of 150 MB/s and a round trip of 2 ms. Both versions ran at once, on 16 cores each of that machine, with 30 million rows, once per case.

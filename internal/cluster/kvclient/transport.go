@@ -185,7 +185,7 @@ var fileResponsePool = sync.Pool{New: func() any { return new(pb.ReadFilesRespon
 func (transport *networkTransport) ReadFiles(ctx context.Context, storeID uint64, request *pb.ReadFilesRequest,
 	idleTimeout time.Duration, onResponse func(*pb.ReadFilesResponse) error,
 ) error {
-	transfer := transport.Pool.GetLinkLimit().StartInboundTransfer()
+	transfer := transport.Pool.GetLinkLimit().StartFetch()
 	defer transfer.Finish()
 	// gRPC receives a stream's data before it is read, so only the request can wait.
 	if err := transfer.WaitForCredit(ctx, 0); err != nil {

@@ -60,16 +60,21 @@ type directionState struct {
 // A sender waits before it writes. A receiver waits before it reads, and keeps a small socket buffer, so that TCP's
 // receive window opens at the same rate. It also bounds the bytes in flight (link_window.go). It is safe for concurrent use.
 type LinkLimit struct {
-	limits     *Limits
-	state      *linkState
-	credits    *SlotLimit
-	sendWindow sendWindow
+	limits                *Limits
+	state                 *linkState
+	credits, fetchCredits *SlotLimit
+	sendWindow            sendWindow
 }
 
 func newLinkLimit(limits *Limits) *LinkLimit {
 	runtime := limits.machine.runtime
-	link := &LinkLimit{limits: limits, state: limits.machine.link, credits: NewSlotLimit(runtime), sendWindow: sendWindow{mutex: concurrency.NewMutex(runtime)}}
-	link.credits.MaxWait, link.credits.meter = maxCreditWait, &limits.meters[InboundLink]
+	link := &LinkLimit{limits: limits, state: limits.machine.link, sendWindow: sendWindow{mutex: concurrency.NewMutex(runtime)}}
+	newCredits := func() *SlotLimit {
+		credits := NewSlotLimit(runtime)
+		credits.MaxWait, credits.meter = maxCreditWait, &limits.meters[InboundLink]
+		return credits
+	}
+	link.credits, link.fetchCredits = newCredits(), newCredits()
 	return link
 }
 

@@ -16,6 +16,8 @@ const (
 	// A credit lets one inbound transfer use its window for creditWindowCount windows of data, and at least minCreditBytes.
 	creditWindowCount = 4
 	minCreditBytes    = 1 << 20
+	// A fetch holds its credit mostly while it waits for the round trip and the store, so several share a window.
+	fetchesPerWindow = 4
 	// After creditTimeout, a credit returns and unacknowledged bytes no longer count, since the peer may be dead or paused.
 	creditTimeout = 100 * time.Millisecond
 	// maxCreditWait is below the senders' idle timeouts.
@@ -26,6 +28,7 @@ const (
 // InboundTransfer holds the credits of one transfer. It is not safe for concurrent use.
 type InboundTransfer struct {
 	link           *LinkLimit
+	isFetch        bool
 	remainingBytes int
 	endUptime      time.Duration
 	// returnCredit is nil without a credit.
@@ -34,6 +37,11 @@ type InboundTransfer struct {
 
 // StartInboundTransfer returns a transfer without a credit. The caller must call Finish. link may be nil.
 func (link *LinkLimit) StartInboundTransfer() *InboundTransfer { return &InboundTransfer{link: link} }
+
+// StartFetch is StartInboundTransfer for a response, whose request waits for one credit.
+func (link *LinkLimit) StartFetch() *InboundTransfer {
+	return &InboundTransfer{link: link, isFetch: true}
+}
 
 // WaitForCredit precedes each receipt of data. receivedBytes is the size of the previous one. It returns nil or ctx.Err().
 // A transfer without a credit reads nothing, so its sender stops once the socket's window is full.
@@ -51,11 +59,15 @@ func (transfer *InboundTransfer) WaitForCredit(ctx context.Context, receivedByte
 	if windowBytes == 0 {
 		return nil
 	}
-	link.credits.SetSlotCount(float64(link.limits.getSetting(LinkWindowCount)))
-	if err := link.credits.acquireSlot(ctx); err != nil {
+	credits, creditCount := link.credits, link.limits.getSetting(LinkWindowCount)
+	if transfer.isFetch {
+		credits, creditCount = link.fetchCredits, fetchesPerWindow*creditCount
+	}
+	credits.SetSlotCount(float64(creditCount))
+	if err := credits.acquireSlot(ctx); err != nil {
 		return err
 	}
-	release := sync.OnceFunc(link.credits.releaseSlot)
+	release := sync.OnceFunc(credits.releaseSlot)
 	timer := runtime.AfterFunc(creditTimeout, release)
 	transfer.remainingBytes, transfer.endUptime = max(creditWindowCount*windowBytes, minCreditBytes), runtime.GetUptime()+creditTimeout
 	transfer.returnCredit = func() {

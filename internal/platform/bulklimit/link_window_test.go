@@ -45,6 +45,11 @@ func TestCreditReturnsAfterItsBytesOrItsTimeout(t *testing.T) {
 		require.Zero(t, measureWait(first, minCreditBytes-1))
 		require.Equal(t, 10*time.Millisecond, measureWait(first, 1), "the transfers alternate")
 		first.Finish()
+
+		for range fetchesPerWindow {
+			require.Zero(t, measureWait(link.StartFetch(), 0))
+		}
+		require.Equal(t, creditTimeout, measureWait(link.StartFetch(), 0))
 	})
 }
 
