@@ -214,6 +214,8 @@ func TestCopyOfMetaAtEveryJobStepLosesNoData(t *testing.T) {
 	cluster.run("import", "--table", "d.imported", path)
 	cluster.run("backup", "create", "--to", backupURL)
 	cluster.run("backup", "restore", "--from", backupURL, "--table", "d.built", "--as", "d.restored")
+	// The log stays enabled, so its keyspace is also in every later state.
+	cluster.run("binlog", "enable")
 
 	var copies []metaCopy
 	for _, laterChange := range []string{"", "ALTER TABLE %s ADD added INT FIRST, MODIFY id BIGINT", "ALTER TABLE %s DROP added, FORCE", "TRUNCATE %s"} {
