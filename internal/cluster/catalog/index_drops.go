@@ -29,7 +29,10 @@ func addIndexDrop(pending *change, current, next *pb.Table) error {
 	drop := &pb.Table{ActivationTimestamp: next.IndexDropTimestamp, IndexDropTimestamp: current.IndexDropTimestamp, SwitchTimestamp: current.SwitchTimestamp}
 	for _, index := range current.Indexes {
 		if isBeingDropped(index, next) {
-			drop.Indexes = append(drop.Indexes, index)
+			// The transaction also writes next, so a second copy of a long comment could exceed its size limit.
+			dropped := index.CloneVT()
+			dropped.Comment = ""
+			drop.Indexes = append(drop.Indexes, dropped)
 		}
 	}
 	value, err := drop.MarshalVT()
