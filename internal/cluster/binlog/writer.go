@@ -24,9 +24,12 @@ const (
 	// maxPendingChunkCount chunks are written in one transaction, which bounds a writer's memory.
 	maxPendingChunkCount = 32
 	// A file ends with the transaction that takes it past maxFileBytes, or at an age that follows from the retention.
+	// The age counts from the previous file's last transaction, so two files can end within minFileAge.
 	maxFileBytes           = 1 << 30
-	minFileAge, maxFileAge = time.Second, time.Hour
+	minFileAge, maxFileAge = 2 * fileIndexPeriod, time.Hour
 	filesPerRetention      = 4
+	// fileIndexPeriod is the time for which a later log skips one file index.
+	fileIndexPeriod = time.Second
 	// maxDeletedChunkCount bounds one call of PurgeFiles.
 	maxDeletedChunkCount = 2048
 )
@@ -39,6 +42,18 @@ var getCompressor = sync.OnceValue(func() *zstd.Encoder {
 	return encoder
 })
 
+// WaitForUnusedFileIndex precedes the choice of a later log's start timestamp. Without it, that log could start in the file in which
+// the previous one has ended, and accept the positions of that one's readers.
+func WaitForUnusedFileIndex(ctx context.Context, kv *kvclient.Client) error {
+	timestamp, err := kv.GetTimestamp(ctx)
+	for minTimestamp := keys.AddDuration(timestamp, fileIndexPeriod); err == nil && timestamp < minTimestamp; {
+		if err = concurrency.Sleep(ctx, kv.GetRuntime(), fileIndexPeriod/10); err == nil {
+			timestamp, err = kv.GetTimestamp(ctx)
+		}
+	}
+	return err
+}
+
 // CreateLog writes the head of an empty log into the new keyspace of settings. The log will have the schema changes after schemaRevision.
 //
 // A later log of a cluster starts at a transaction number and a file that no earlier one can have reached, even if that one's head is lost:
@@ -47,7 +62,7 @@ func CreateLog(ctx context.Context, transactions *txn.Client, settings *pb.Binlo
 	file := &pb.BinlogFile{FileIndex: 1, FirstTransactionNumber: 1, SizeBytes: fileHeaderBytes, StartTimestamp: settings.StartTimestamp}
 	if settings.OriginTimestamp != settings.StartTimestamp {
 		elapsed := keys.GetWallTime(settings.StartTimestamp).Sub(keys.GetWallTime(settings.OriginTimestamp)) + 2*time.Second
-		file.FileIndex, file.FirstTransactionNumber = 1+uint32(elapsed/time.Second), 1+uint64(elapsed/time.Microsecond)
+		file.FileIndex, file.FirstTransactionNumber = 1+uint32(elapsed/fileIndexPeriod), 1+uint64(elapsed/time.Microsecond)
 	}
 	transaction, err := transactions.Begin(ctx)
 	if err != nil {

@@ -117,6 +117,11 @@ func protectHistory(ctx context.Context, driver *owner.Driver, settings binlog.S
 
 // createLog is JOB_STEP_CREATE_LOG. Its last write makes the gateways replication sources.
 func createLog(ctx context.Context, driver *owner.Driver, transactions *txn.Client, settings binlog.Settings) error {
+	if settings.OriginTimestamp != 0 {
+		if err := binlog.WaitForUnusedFileIndex(ctx, driver.KV); err != nil {
+			return err
+		}
+	}
 	session, err := metakv.NewSession(ctx, driver.Runtime, driver.Metadata, creationTTL)
 	if err != nil {
 		return err
