@@ -27,6 +27,7 @@ The head has the next chunk, the next GTID, the resolved timestamp and the etcd 
 | A large interval is sorted in temporary files | Halving it until it fits in memory fails for one large transaction, and passes delta once for each piece of a backlog. |
 | A later log keeps the UUID, and starts at the microseconds since the first | With a new UUID, a MySQL replica would receive the new log from its start, and miss the changes in between without an error. The old head may be lost, so the number cannot come from it. |
 | A later log starts at one file for each second, after a wait of one second | Without the wait, a log that was replaced within a second started in its predecessor's last file, where an old position could be valid. A file lasts two seconds, counted from the previous file's last transaction, so that a log does not outrun this numbering. |
+| A schema change whose record does not fit in its etcd transaction writes an empty record, which fails the log | The record doubles the transaction. Tables with definitions of several MiB could otherwise no longer be changed or dropped, even without a log. |
 
 ## Safety argument
 

@@ -6,6 +6,7 @@ package catalog
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"math"
@@ -16,11 +17,16 @@ import (
 )
 
 const (
-	// schemaLogPrefix maps a timestamp to a pb.SchemaChange.
+	// schemaLogPrefix maps a timestamp to a pb.SchemaChange, or to an empty value if that was too large.
 	schemaLogPrefix = "schema-log/"
 	// schemaLogCursorKey holds the revision above which the binlog still needs the records.
 	schemaLogCursorKey = "schema-log-cursor"
+	// maxLoggedTransactionBytes limits a transaction with a full record. The remainder is for the job record that a restore adds.
+	maxLoggedTransactionBytes = metakv.MaxTransactionBytes - 2<<20
 )
+
+// ErrSchemaChangeOmitted means that a change was committed without its record, which would have exceeded the transaction's size limit.
+var ErrSchemaChangeOmitted = errors.New("a schema change has definitions that are too large for the binlog")
 
 // SchemaChange is a record of the schema log, and the etcd revision that wrote it.
 type SchemaChange struct {
@@ -68,7 +74,11 @@ func (pending *change) addTableChanges(versions []versionChange, timestamp uint6
 	if len(record.Tables) == 0 {
 		return nil
 	}
-	operation, err := putSchemaChange(record)
+	changeBytes := 0
+	for _, operation := range pending.operations {
+		changeBytes += len(operation.Key) + len(operation.Value)
+	}
+	operation, err := putSchemaChange(record, changeBytes)
 	pending.operations = append(pending.operations, operation)
 	return err
 }
@@ -83,8 +93,12 @@ func revealsRowIDs(difference *pb.TableDifference) bool {
 	return false
 }
 
-func putSchemaChange(record *pb.SchemaChange) (metakv.Operation, error) {
-	value, err := record.MarshalVT()
+// putSchemaChange writes an empty value if record does not fit beside the changeBytes of the change itself, which must not fail for that.
+func putSchemaChange(record *pb.SchemaChange, changeBytes int) (_ metakv.Operation, err error) {
+	var value []byte
+	if changeBytes+record.SizeVT() <= maxLoggedTransactionBytes {
+		value, err = record.MarshalVT()
+	}
 	return metakv.Put(makeIDKey(schemaLogPrefix, record.Timestamp), value), err
 }
 
@@ -93,16 +107,19 @@ func (catalog *Catalog) prepareSchemaChange(ctx context.Context, record *pb.Sche
 	if record.Timestamp, err = catalog.cluster.GetTimestamp(ctx); err != nil {
 		return metakv.Operation{}, err
 	}
-	return putSchemaChange(record)
+	return putSchemaChange(record, record.SizeVT())
 }
 
 // ReadSchemaChanges returns all changes above afterRevision and up to the returned revision, in the order of their commits.
-// RetainSchemaChanges must have kept them.
+// RetainSchemaChanges must have kept them. It fails with ErrSchemaChangeOmitted if one has no record.
 func (catalog *Catalog) ReadSchemaChanges(ctx context.Context, afterRevision int64) (changes []SchemaChange, revision int64, _ error) {
 	entries, revision, err := catalog.store.List(ctx, schemaLogPrefix)
 	for _, entry := range entries {
 		if entry.ModRevision <= afterRevision {
 			continue
+		}
+		if len(entry.Value) == 0 {
+			return nil, 0, fmt.Errorf("%w: revision=%d", ErrSchemaChangeOmitted, entry.ModRevision)
 		}
 		record := SchemaChange{new(pb.SchemaChange), entry.ModRevision}
 		if err := record.UnmarshalVT(entry.Value); err != nil {

@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -60,6 +61,23 @@ func TestSchemaLogHasOnlyVisibleChanges(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, reconstructed, 1)
 		require.True(t, hasEqualFields(initial[0], reconstructed[0], ^versionFields), "%v", reconstructed[0])
+	})
+}
+
+func TestLargeDefinitionIsChangedAndDroppedWithoutARecord(t *testing.T) {
+	runWithFixture(t, func(t *testing.T, fixture *fixture) {
+		startRevision := fixture.commitOperation(RetainSchemaChanges(0))
+		table, err := fixture.CreateTable(fixture.ctx, &pb.Table{Database: "shop", Name: "large", Comment: strings.Repeat("x", 3<<20+1)})
+		require.NoError(t, err)
+		_, err = fixture.ListTablesAtRevision(fixture.ctx, startRevision)
+		require.ErrorIs(t, err, ErrSchemaChangeOmitted)
+		require.Empty(t, fixture.describeSchemaChanges(table.Revision))
+
+		_, err = fixture.RenameTable(fixture.ctx, table, "shop", "renamed")
+		require.NoError(t, err)
+		_, _, err = fixture.ReadSchemaChanges(fixture.ctx, table.Revision)
+		require.ErrorIs(t, err, ErrSchemaChangeOmitted)
+		require.NoError(t, fixture.DropDatabase(fixture.ctx, "shop"))
 	})
 }
 

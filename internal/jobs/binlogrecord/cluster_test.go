@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -15,6 +16,7 @@ import (
 
 	"rangefill/internal/cluster/binlog"
 	"rangefill/internal/cluster/binlog/binlogtest"
+	"rangefill/internal/cluster/catalog"
 	"rangefill/internal/cluster/gc"
 	"rangefill/internal/cluster/kvclient"
 	"rangefill/internal/cluster/metaclient"
@@ -179,6 +181,7 @@ func TestBinlog(t *testing.T) {
 	cluster.runCase(t, "large transactions and rows", binlogrecord.Options{}, checkLargeChanges)
 	cluster.runCase(t, "filter", binlogrecord.Options{TablePatterns: []string{"D.kept*", "other.%"}}, checkFilter)
 	cluster.runCase(t, "new log", binlogrecord.Options{}, checkNewLog)
+	cluster.runCase(t, "large definition", binlogrecord.Options{}, checkLargeDefinition)
 	cluster.runCase(t, "accepted loss", binlogrecord.Options{}, checkAcceptedLoss)
 }
 
@@ -305,6 +308,20 @@ func checkNewLog(cluster testCluster, replica *binlogtest.Replica) {
 	protections, _, err := gc.ListProtections(ctx, cluster.Meta.KV)
 	require.NoError(t, err)
 	require.Empty(t, protections)
+}
+
+func checkLargeDefinition(cluster testCluster, replica *binlogtest.Replica) {
+	cluster.fillTable("t", 1, 10)
+	cluster.requireTables(replica, "t")
+	table, err := cluster.GetTable(cluster.ctx, "d.t")
+	require.NoError(cluster.t, err)
+	_, err = catalog.New(concurrency.System, cluster.Meta.KV, cluster.Meta).UpdateTable(cluster.ctx, table.TableId, func(next *pb.Table) error {
+		next.Comment = strings.Repeat("x", 4<<20)
+		return nil
+	})
+	require.NoError(cluster.t, err)
+	cluster.requireEnd(replica, binlog.ErrGap, "too large for the binlog")
+	cluster.requireState(admin.BinlogFailed)
 }
 
 func checkAcceptedLoss(cluster testCluster, replica *binlogtest.Replica) {

@@ -75,6 +75,9 @@ func (kind Kind) recordLog(ctx context.Context, driver *owner.Driver, transactio
 	recordError := job.recordIntervals(groupContext, transactions)
 	group.Go(func() error { return recordError })
 	err := group.Wait()
+	if errors.Is(err, catalog.ErrSchemaChangeOmitted) {
+		return makeFailure("%s", err)
+	}
 	if pb.GetErrorCode(err) == pb.ErrorCode_ERROR_CODE_KEYSPACE_DROPPED {
 		// The next attempt finds the schema change that has dropped it, so the engine must not fail the job.
 		return fmt.Errorf("%w: %s", owner.ErrConflict, err.Error())
