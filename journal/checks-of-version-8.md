@@ -1,6 +1,6 @@
 # An independent check of cluster version 8
 
-A model that wrote none of the code read the rules that are new since d859ed1e, and tried to break them on real processes, up to commit 54aea669.
+A model that wrote none of the code read the rules that are new since d859ed1e, and tried to break them on real processes, up to commit 4208d970.
 It found no lost write and no wrong answer of the cluster. It found four bugs in what a MySQL replica receives. All runs had 4 cores of a busy, shared host.
 
 ## Finds
@@ -24,9 +24,10 @@ A recorder outside this repository ran 13 or 15 nodes under up to 150 clients, r
 | The same with a MySQL replica; once with an old meta disk and moving keys (3 runs) | 205,888 | 154 | 16 | 16 | 5 |
 | A rolling upgrade from d859ed1e and its finalization, mostly under faults of meta | 67,318 | 43 | 12 | 4 | 0 |
 | Throttled builds with 3 stripes and workers on the stores' hosts (2 runs) | 123,400 | 185 | 45 | 101 | 4 |
+| The same with `--run-copies 1` and an empty disk, which rescanned 6,235 rows | 41,349 | 43 | 6 | 52 | 2 |
 | Moving keys without faults | 46,541 | 0 | 1 | 0 | 0 |
 
-Seven runs had no violation. In the first, a store lost its disk 2 s before two others rebooted, so their ranges [waited for an operator](../docs/recovery.md) and a backup timed out.
+Eight runs had no violation. In the first, a store lost its disk 2 s before two others rebooted, so their ranges [waited for an operator](../docs/recovery.md) and a backup timed out.
 The two restarts for `confirm-disk` counted as exits, and every check of the data then passed. The 45 builds had scan groups and rescanned no row. Stale tokens remain rare: pauses of up to 9 s, with leases of 2 s, gave four.
 
 Each replica ended with equal rows. In the three logs, of 97,382 transactions, 396,165 row images equalled the previous image of their row, and 15,368 acknowledged transactions were whole and in real-time order. Removing one transaction failed that check.
@@ -35,14 +36,14 @@ Each replica ended with equal rows. In the three logs, of 97,382 transactions, 3
 
 | Rule | Read | Tried | Not reached |
 |---|---|---|---|
-| [Timestamps](leaderless-timestamps.md) | All | 14,423 writes, each read through another gateway, while the meta nodes went from 3 to 5, 2 and 3 under pauses and kills. Of 8,166 `AS OF` reads, none was wrong and 9 were refused. After `recover-meta`, the former majority served no commit, whether restarted or resumed. | Clock steps, skew, `accept-old-meta` after the finalization |
+| [Timestamps](leaderless-timestamps.md) | All | 14,423 writes, each read through another gateway, while the meta nodes went from 3 to 5, 2 and 3 under pauses and kills. Of 8,166 `AS OF` reads, none was wrong and 9 were refused. After `recover-meta`, the former majority served no commit, whether restarted or resumed. | Clock steps, skew, the order across `accept-old-meta` |
 | [Lost updates](lost-updates.md) | The rule, not every caller | 85 histories, with column changes, aliases, joins, and reads through indexes and generated columns | Cascades |
-| Dropped indexes; the advancing `SERIALIZABLE` snapshot | The gateway and the catalog | Only the histories | A directed race |
+| Dropped indexes; the advancing `SERIALIZABLE` snapshot | The gateway and the catalog | 52 write skews across drops, replacements and column changes, which all got 1213; 4 deletions of a parent after a new child index | Faults meanwhile |
 | [A row with its lock](explicit-transactions.md) | All | About 90 pairs of a statement and an earlier write or schema change | An import in between |
 | [Empty spans](empty-spans.md), case bits, substituted keys, wide files | All but the wide layout | 8,028 scans of mostly dead keys against lookups, under 13 faults and 105 range changes. 5,290 comparisons of an index or a block scan with a row scan. | MySQL as the reference |
 | [A follower's read timestamp, group commits](control-traffic.md), prefetched ids | All | The histories; explicit ids in and beyond a prefetched block | Over 32 stores; a copied disk in a group |
-| [Stripes](striped-runs.md), [scan groups](workers-beside-stores.md) | The writers, not the merge or the deferred subtasks | The 45 builds | Both copies of a stripe lost; two shuffle levels |
-| [Versions](version-reads.md), [the binlog](binlog-recording.md) | All but the stores' poll, the log of recent writes and the encoding of values | About 80 sequences of schema changes, imports and restores; a pause of 45 s with a retention of 1 s; 16 ways to read a dump's position | Purged files, accepted losses |
+| [Stripes](striped-runs.md), [scan groups](workers-beside-stores.md) | The writers, not the merge or the deferred subtasks | The 51 builds | Two shuffle levels |
+| [Versions](version-reads.md), [the binlog](binlog-recording.md) | All but the stores' poll, the log of recent writes and the encoding of values | About 80 sequences of schema changes, imports and restores; a pause of 45 s with a retention of 1 s; 16 ways to read a dump's position. A purge, a new log and `accept-old-meta` gave error 1236, and `recover-meta` an equal replica. | Losses of stores; a backlog that spills |
 | [Incomplete marks](incomplete-marks.md) | All | Its script, with and without the wait | |
 | A meta database ahead of its log | All | Only the histories' kills and power losses | See below |
 
