@@ -173,6 +173,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [undetected-safeguard-removals](undetected-safeguard-removals.md): removals of a safeguard that no test noticed.
 - [edited-fault-tests](edited-fault-tests.md): whether each edit of a fault test kept it as strict.
 - [checks-of-version-8](checks-of-version-8.md): an independent reading of the rules since d859ed1e, histories under faults, and four bugs at a MySQL replica.
+- [second-reading-of-version-8](second-reading-of-version-8.md): rows returned with their locks, prefetched ids, substituted keys, restores before the finalization, and incomplete marks.
 - [admitted-bugs](admitted-bugs.md): the state of each bug that the records of 23a1ea9f admitted.
 - [operations-checks](operations-checks.md): the accuracy of the ETA and of estimates, and the documented commands.
 - [migration-tools](migration-tools.md): `GET_LOCK`, `READ COMMITTED` and `SERIALIZABLE`, and trials with killed tools.

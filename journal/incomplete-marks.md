@@ -25,4 +25,4 @@ The rule assumes that two monotonic clocks differ in rate by under a tenth, and 
 
 **Cost.** One small read of meta per gateway every 2 s. An open transaction's reads wait once meta has been unreachable for 8 to 10 s; no new transaction can start then anyway.
 
-**Tests.** `isolated_gateway_reads_incomplete_table`, and `TestIsolatedReaderFailsAfterIncompleteMarkDelay`. The latter fails without the bound of 10 s. No test fails without the wait of 11 s, because the script's command first waits as long for the reader's lease. The simulation accepts no loss.
+**Tests.** `isolated_gateway_reads_incomplete_table`, and `TestIsolatedReaderFailsAfterIncompleteMarkDelay`. The latter fails without the bound of 10 s. The script fails without the wait of 11 s. The simulation accepts no loss.
