@@ -170,6 +170,7 @@ it was written; [docs/](../docs/) describes the current product.
 - [lock-probes](lock-probes.md): why the lock sweep compares start sequences.
 - [separate-machines](separate-machines.md): weak scaling from 6 to 54 stores, wide rows and repair, with real round trips.
 - [where-the-time-goes](where-the-time-goes.md): the build of 12 billion rows beside its hardware's limit, by phase, tail and wait.
+- [full-size-version-8](full-size-version-8.md): the same with limits at each machine, stripes and workers beside the stores.
 - [undetected-safeguard-removals](undetected-safeguard-removals.md): removals of a safeguard that no test noticed.
 - [edited-fault-tests](edited-fault-tests.md): whether each edit of a fault test kept it as strict.
 - [checks-of-version-8](checks-of-version-8.md): an independent reading of the rules since d859ed1e, histories under faults, and four bugs at a MySQL replica.

@@ -73,3 +73,23 @@ The scenario `timestamps` fails within 16 seeds without each of five safeguards:
 
 ## Measurements
 
+
+`go test ./test/scale -run '^$' -bench Timestamps -benchtime 1x` runs three meta nodes and the clients in one process. Three alternating runs on an idle machine with 32 cores:
+
+| Load | d859ed1e, the leader alone | 54aea669, any majority |
+|---|---|---|
+| 1 client: p50, ms | 0.17 to 0.19 | 0.22 to 0.23 |
+| 40 clients: thousand requests/s; p99, ms | 53 to 57; 2.7 to 2.8 | 51 to 54; 3.2 to 3.5 |
+| The leader is killed: longest wait, ms | 292 to 341 | 34 to 57 |
+| It is paused: longest wait, ms | 379 to 409 | 14 to 33 |
+| 1,000 clients: thousand requests/s; p99, ms | 11.5 to 26; 174 to 477 | 43 to 45; 47 to 75 |
+
+**The target of 300,000 requests/s at a p99 of 5 ms is missed.** Every issuer answers every request, so more issuers add no throughput. An oracle in a process of its own was not built.
+
+- **The first version collapsed at 1,000 clients,** to 685 to 822 requests/s with waits of 28 to 40 s. A client repeated a late round at a fixed timeout and reset its connections, and the handshakes delayed the others.
+  The timeout now doubles, and only a connection without progress is reset.
+- With one issuer down, 40 clients get 33,000 to 37,000 requests/s.
+- On real processes, the longest wait across a pause or a kill of the leader was 15 ms. 1,000 seeds of the simulation pass.
+
+On [300 stores](full-size-version-8.md), a statement waited 10.5 to 14 ms for timestamps on average, at a mean round trip of 6.3 to 8.7 ms. Over the intervals in which a meta node was killed, it waited 31 to 32 ms:
+the slower of the two survivors then sets every wait, and the restarted node granted again only after 8 to 18 s. Five meta nodes would keep a choice; that is unmeasured.
