@@ -16,7 +16,7 @@ Each was repeated on a real replica after its fix. Two `CHECK`s of one name stil
 
 ## Histories
 
-A recorder outside this repository ran 13 or 15 nodes under up to 150 clients, range churn and overlapping faults, and checked what the clients received. 120 faults had a meta node among their targets.
+A recorder outside this repository ran 13 or 15 nodes under up to 150 clients, range churn and overlapping faults, and checked what the clients received. In the first eight runs, 120 faults had a meta node among their targets.
 
 | Run | Operations | Faults with an effect | Builds | Interrupted claims | Stale tokens rejected |
 |---|---|---|---|---|---|
@@ -26,11 +26,12 @@ A recorder outside this repository ran 13 or 15 nodes under up to 150 clients, r
 | Throttled builds with 3 stripes and workers on the stores' hosts (2 runs) | 123,400 | 185 | 45 | 101 | 4 |
 | The same with `--run-copies 1` and an empty disk, which rescanned 6,235 rows | 41,349 | 43 | 6 | 52 | 2 |
 | Moving keys without faults | 46,541 | 0 | 1 | 0 | 0 |
+| A replica's run and a builds' run again, at commit 9b689ce2 | 101,375 | 128 | 25 | 59 | 5 |
 
-Eight runs had no violation. In the first, a store lost its disk 2 s before two others rebooted, so their ranges [waited for an operator](../docs/recovery.md) and a backup timed out.
+Ten runs had no violation. In the first, a store lost its disk 2 s before two others rebooted, so their ranges [waited for an operator](../docs/recovery.md) and a backup timed out.
 The two restarts for `confirm-disk` counted as exits, and every check of the data then passed. The 45 builds had scan groups and rescanned no row. Stale tokens remain rare: pauses of up to 9 s, with leases of 2 s, gave four.
 
-Each replica ended with equal rows. In the three logs, of 97,382 transactions, 396,165 row images equalled the previous image of their row, and 15,368 acknowledged transactions were whole and in real-time order. Removing one transaction failed that check.
+Each replica ended with equal rows. In the four logs, of 114,777 transactions, 501,584 row images equalled the previous image of their row, and 18,070 acknowledged transactions were whole and in real-time order. Removing one transaction failed that check.
 
 ## Rules
 
