@@ -554,3 +554,4 @@ Each entry gives who found the bug, how it showed, its cause, the fix with its c
 - [A truncated index value made `REPLACE` delete another row](index-expression-ignores-warning.md)
 - [A crashed meta follower called its intact disk damaged](crashed-follower-counts-as-damaged.md)
 - [Status values were placeholders](status-values-are-placeholders.md)
+- [Failed commit groups starve a hot row](failed-groups-starve-hot-row.md)
