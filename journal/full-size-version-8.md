@@ -94,6 +94,6 @@ They [formed a cluster in 12 s](control-traffic.md#a-thousand-stores-on-separate
 
 ## What stands in the way
 
-1. The 11 to 24 s before the first checkpoint. Writes that wait for hot rows also cause the failed statements.
+1. The 11 to 24 s before the first checkpoint. The failed statements probably come from [failed groups that starve a hot row](bugs/failed-groups-starve-hot-row.md).
 2. The ingest's fetches of manifests, and its wait for the slowest replica. Since this run, four fetches share a window of a link; that is unmeasured at this size.
 3. 470 ns of the workers' CPU time per row, and the cost of the tunnel for each byte.

@@ -127,6 +127,9 @@ Scans, runs and fetches then avoid that store for 5 s.
 | Third | **The final limits, 2127b987** | 3.6, 3.8, 3.9 | 10.3, 10.9, 11.3 | 3 |
 | | A quarter of the threads | 4.1, 3.8, 4.2 | 11.7, 11.2, 11.3 | 3 |
 
+Four later runs of 41b4661e that [alternated with d859ed1e](../docs/performance.md#this-version-against-d859ed1e) took a median of 4.2 s against 6.2, and **held the guard only twice,** against three times.
+The virtual cores waited 0.4 to 6.8 s per run, against 0.4 to 11.5. So the three runs above were favourable.
+
 The one disk that six stores share bounds this build. 2.7 s is not reachable within the guard while it writes 29 bytes per row.
 
 ## Capped disks and links
@@ -165,3 +168,32 @@ and 62,387 statements failed in the new version at 4,620 per second, against non
 
 Single runs of other work on the busy host, with 15 million rows and 500 statements/s, missed the guard too: a backup had a write p99 of 27 ms (12), the drain of a store 26 (12), and three rewrites 673 (50), 63 (12) and 42 (64).
 A returning zone, and reads during a scan of cold wide rows, were not measured.
+
+## Earlier releases
+
+### d859ed1e against 23a1ea9f
+
+Three alternating runs on one idle machine. Every statement was served, and every index verified.
+
+| | 23a1ea9f | e82a596e |
+|---|---|---|
+| `calm` build, s | 2.32, 1.78, 1.91 | 2.04, 2.33, 2.12 |
+| `live` build, s | 4.47, 4.69, 4.51 | 5.95, 6.01, 7.45 |
+| Write p50 with the index public, ms | 3.50, 3.33, 3.23 | 3.57, 3.75, 3.67 |
+| Write p99 during the build, ms | 12.4, 10.6, 10.8 | 10.9, 10.8, 11.4 |
+| Runs in which the guard held | 3 of 3 | 3 of 3 |
+
+e82a596e syncs each run before its checkpoint, which alone [costs a fifth](bugs/checkpoint-refers-to-unsynced-runs.md) of the `live` build's time, and writes each log frame twice.
+
+### 23a1ea9f against 3983302
+
+Alternating `live` runs on one machine; [core-yielding](core-yielding.md#result) lists them. Every statement was served.
+
+| Median (range) | 3983302 | 173c28e1 |
+|---|---|---|
+| Build, s | 6.92 (6.21 to 7.83) | 4.73 (4.24 to 5.35) |
+| Read p99, ms; its baseline | 6.3 (5.8 to 7.0); 5.0 | 6.5 (6.0 to 7.7); 5.4 |
+| Write p99, ms; its baseline | 16.2 (15.4 to 18.8); 11.8 | 11.4 (10.5 to 13.7); 9.7 |
+| Runs in which the guard held | 3 of 4 | 4 of 4 |
+
+Before the statement, the write p99 is about 6 ms. In three alternating runs, `calm` took 2.22 s (2.12 to 2.92) on 3983302 and 1.89 s (1.79 to 2.04) on 173c28e1.
